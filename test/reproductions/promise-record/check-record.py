@@ -6,6 +6,7 @@ With PROGRAM set to an earlier release, each restarted node runs that release or
 
 import argparse
 import collections
+import contextlib
 import itertools
 import os
 import random
@@ -49,6 +50,7 @@ cluster = Cluster(options.layout, f"shards: {options.shards}\nreplicas: {options
 links = list(itertools.permutations(range(1, cluster.device_count), 2))
 base_delays = {link: max(options.min_delay_ms, int(options.delay_ms * random.random() ** 2)) for link in links}
 problems: list[str] = []
+peak_resident_mib: dict[int, int] = {}
 start_time = time.time()
 is_rebuilding = False  # A node may still lack replicas, so one further fault can cost a majority.
 
@@ -324,6 +326,22 @@ def run_commands(deadline: float) -> None:
         cluster.run_kshard(f"cancel --node {drained_node}")
 
 
+def sample_peak_memory() -> None:
+    while True:
+        for node, process in list(cluster.processes.items()):
+            with contextlib.suppress(OSError):  # The process may have exited.
+                if match := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+                    peak_resident_mib[node] = max(peak_resident_mib.get(node, 0), int(match[1]) >> 10)
+        time.sleep(0.2)
+
+
+def check_peak_memory() -> None:
+    print(f"peak resident MiB by node: {peak_resident_mib}")
+    match = re.search(r"--memory-limit (\d+)MiB", options.node_flags)
+    if match and max(peak_resident_mib.values()) > int(match[1]):
+        report_problem(f"the resident memory of a node exceeds {match[0]}")
+
+
 def print_log_summary() -> None:
     messages = collections.defaultdict(list)
     for path in Path().glob("node-*.log"):
@@ -334,12 +352,22 @@ def print_log_summary() -> None:
         print("log", len(lines), lines[-1][16:300])
 
 
+def has_separate_events_shard() -> bool:
+    nodes = {shard["id"]: set(shard["replicas"]) for shard in cluster.get_status()["shards"]}
+    return nodes.pop(EVENTS_SHARD).isdisjoint(itertools.chain(*nodes.values()))
+
+
 def run_check() -> int:
     global start_time
     cluster.flags = options.node_flags
+    threading.Thread(target=sample_peak_memory, daemon=True).start()
     cluster.start_nodes(*cluster.roles)
     if not wait_until(lambda: cluster.get_status().get("is_ready"), 60):
         raise TimeoutError("the new cluster is not ready after 60 s: " + Path("node-1.log").read_text()[-900:])
+    if "events" in options.scopes:  # The balancer would move its replicas. --commands must omit split.
+        cluster.run_kshard("balancer off").check_returncode()
+    if "events" in options.scopes and not wait_until(has_separate_events_shard, 20):
+        raise TimeoutError(f"shard {EVENTS_SHARD} shares nodes:\n" + cluster.run_kshard("status").stdout)
     start_time, gateways = time.time(), ",".join(map(str, cluster.list_nodes("g")))
     command = ["record-check", f"-gateways={gateways}", f"-has-faults={bool(faults)}"]
     command += [f"-old-format={PROGRAM != 'kshard'}", f"-round-trip={options.delay_ms / 500}", *load_flags]
@@ -363,6 +391,7 @@ def run_check() -> int:
     if any(not alarm.get("is_resolved") or not {"rollback", "hidden", "corrupt"} & set(faults) for alarm in alarms):
         report_problem(f"alarms: {alarms}")
     print_log_summary()
+    check_peak_memory()
     print(f"expected check status 0 and 0 problems, got {load.returncode} and {len(problems)}")
     return 1 if problems else load.returncode
 
