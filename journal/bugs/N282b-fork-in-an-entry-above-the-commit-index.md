@@ -9,3 +9,5 @@
 - **Cost:** a follower reads the entries that a leader sends a second time.
 - **Limits:** such an entry is still overwritten if the other history has a different term there, because the replica cannot tell it from an uncommitted one. The replicas then agree.
 - **Test:** `TestForkIsFoundInAnEntryThatIsNotKnownToBeCommitted` in `internal/raftgroup`, which fails without the fix.
+- **A flaky test beside it:** under CPU load, `TestUnwitnessedRollbackKeepsTheIntactCopy` failed in 3 of 13 runs, both with and without this fix. A repeated election had given the first history
+  a higher term, so it won, and the other replica reported the fork. The test now forces elections until the second history has that term. It then passed 24 of 24 runs under load, with 4 such elections.

@@ -5,6 +5,8 @@ package faults
 import (
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -29,6 +31,8 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	}
 	startNodes(running...)
 	a.writeMarkers()
+	firstTerms := readLeaderTerms(intact, victim)
+	require.Len(t, firstTerms, accidentShardCount)
 
 	killNodes(running...)
 	for n, oldDisk := range oldDisks {
@@ -39,6 +43,16 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	// The coordinators write past the marks that intact has of them, so that it refuses only victim.
 	for range 4 {
 		a.writeMarkers()
+	}
+	// With a higher term, the history of intact would win, and lagging would keep the fork.
+	for shard, firstTerm := range firstTerms {
+		for readLeaderTerms(victim, lagging)[shard] < firstTerm {
+			t.Logf("forcing an election, because shard %s is below term %d", shard, firstTerm)
+			killNodes(lagging)
+			time.Sleep(3 * time.Second) // A leader steps down after a second without its follower.
+			startNodes(lagging)
+			a.writeMarkers()
+		}
 	}
 	killNodes(coordinators...)
 	startNodes(coordinators...)
@@ -54,6 +68,19 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 		require.NoError(t, os.RemoveAll(path))
 	}
 	a.requireMarkers()
+}
+
+// readLeaderTerms returns, by shard, the highest term that the current process of one of nodes has led.
+func readLeaderTerms(nodes ...*node) map[string]int {
+	terms, pattern := map[string]int{}, regexp.MustCompile(`shard=(\d+) is_leader=true term=(\d+)`)
+	for _, n := range nodes {
+		for _, match := range pattern.FindAllStringSubmatch(n.process.ReadLog(n.t), -1) {
+			term, err := strconv.Atoi(match[2])
+			require.NoError(n.t, err)
+			terms[match[1]] = max(terms[match[1]], term)
+		}
+	}
+	return terms
 }
 
 // The leader and a follower die right after a write, and the follower's volume returns to a snapshot.
