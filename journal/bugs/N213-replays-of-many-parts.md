@@ -9,5 +9,5 @@
   With 14,000 watches on 64 parts it peaks at 210 MiB, and with 12,000 on 512 parts at 245 MiB of 1 GiB.
 - **Cost:** such a watch waits for the replay of events that it does not need. Ranges of up to eight parts are unaffected.
 - **Rejected:** topics that wait without sources. Slow clients and dead shards would hold the memory that they wait for.
-- **Lead, not run:** the limit applies at creation. A later split, or a watch that falls behind or meets a compaction, still adds sources.
+- **Later:** the limit applied only at creation, and refused too much. [N303](N303-replays-get-watches-refused.md) replaced it.
 - **Tests:** `TestResumedWatchesOfManyPartsShareTheirReplays` and `TestDistinctWatchesOfManyPartsAreRefusedAtTheLimit` fail without the fix.

@@ -190,6 +190,7 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 			t.merge()
 		} else if reply.Status == wire.StatusCompacted {
 			t.visitWatchers(func(w *watcher) { w.handleCompaction(request.After, reply.CompactRevision) })
+			h.expireDeferredWatchers(t.span, request.After, reply.CompactRevision)
 		}
 		h.markChanged(t)
 	})

@@ -274,6 +274,7 @@ func (h *Hub) runMaintenance() {
 	now := h.loop.GetTime()
 	h.endStalledStreams(now)
 	h.closeUnusedTopics()
+	h.admitDeferredTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {
 			t.lastCurrentTime, t.hasExcessOverlap = now, false

@@ -33,7 +33,7 @@ func (h *Hub) MeasureLag() (lag Lag) {
 		lag.Feed = max(lag.Feed, f.lag.GetLag())
 	}
 	for _, t := range h.topics {
-		isBehind := t.isBehind()
+		isBehind := t.isBehind() || t.isDeferred
 		for _, w := range t.watchers {
 			if isBehind || w.state != stateLive {
 				lag.BehindCount, lag.History = lag.BehindCount+1, max(lag.History, w.measureLag())

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -131,6 +132,38 @@ func TestWatchesWithoutProgressAreExactUnderEvictions(t *testing.T) {
 				c.requireComplete()
 			}
 			require.Zero(t, m.hub.GetStatistics().ExpiredWatches)
+		})
+	}
+}
+
+// The sources of one or two topics reach the limit, so most replays are deferred.
+func TestWatchesOfManyPartsAreExactUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			m := newModel(t, seed, Options{BufferBytes: 32 << 10 << (seed % 3), CatchUpBytesPerSecond: 256 << 10, CatchUpBurstBytes: 256 << 10})
+			m.LossRate = 0.03 * float64(seed%2)
+			m.splitType()
+			clients := []*client{m.openClient(), m.openClient(), m.openClient()}
+			for range 2000 {
+				m.performRandomAction(clients)
+				m.RunFor(m.DrawDuration(0, 15*time.Millisecond))
+			}
+			clients[0].setPaused(true)
+			for _, c := range slices.Backward(clients) {
+				c.setPaused(false)
+				m.RunFor(20 * time.Second)
+				c.requireComplete()
+				for _, w := range c.watches {
+					if w.compactRevision != 0 {
+						require.NotEmpty(t, m.selectEvents(w.Span, w.position, w.compactRevision-1), "needless expiry")
+					}
+				}
+				m.gateway.Run(c.stream.Close)
+			}
+			m.RunFor(time.Second)
+			require.Zero(t, m.hub.excessSourceBytes)
+			require.Zero(t, m.hub.getUsedBytes())
+			require.Empty(t, m.hub.topics)
 		})
 	}
 }

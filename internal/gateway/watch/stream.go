@@ -177,7 +177,7 @@ func (s *Stream) Close() {
 }
 
 // findRefusalReason returns why the watch cannot be created, or an empty string.
-func (s *Stream) findRefusalReason(request Request, hasTopicMemory bool) string {
+func (s *Stream) findRefusalReason(request Request) string {
 	switch {
 	case request.Span.IsEmpty():
 		return "mvcc: watcher range is empty"
@@ -187,7 +187,7 @@ func (s *Stream) findRefusalReason(request Request, hasTopicMemory bool) string 
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
 	case !s.hub.watchMemory.hasHeadroom(s.findOwner(request), request.getCost()):
 		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
-	case !hasTopicMemory:
+	case s.hub.shouldRefuseSpan(request.Span):
 		return "kshard: the gateway has reached its limit of watches on ranges with many parts; raise its --memory-limit or add gateways"
 	}
 	return ""
@@ -195,9 +195,7 @@ func (s *Stream) findRefusalReason(request Request, hasTopicMemory bool) string 
 
 func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response := etcdwire.WatchResponse{Header: etcdwire.Header{Revision: headerRevision}, IsCreated: true}
-	h, startRevision := s.hub, cmp.Or(request.StartRevision, headerRevision+1)
-	t, hasTopicMemory := h.findStartTopic(request.Span, startRevision-1)
-	if reason := s.findRefusalReason(request, hasTopicMemory); reason != "" {
+	if reason := s.findRefusalReason(request); reason != "" {
 		response.WatchID, response.IsCanceled, response.CancelReason = NoWatchID, true, reason
 		s.send(response, controlResponseBytes)
 		return
@@ -212,10 +210,9 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response.WatchID = request.ID
 	s.send(response, controlResponseBytes)
 
-	isResumed := request.StartRevision != 0
-	if request.StartRevision = startRevision; t == nil {
-		t = h.openTopic(request.Span, startRevision-1)
-	}
+	h, isResumed := s.hub, request.StartRevision != 0
+	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
+	t := h.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
 	t.merge()
 	w := &watcher{
 		Request: request, stream: s, streamIndex: len(s.watchers),

@@ -13,9 +13,15 @@ import (
 type topic struct {
 	hub  *Hub
 	span keyspace.Span
-	// sources cover span. It is empty while the hub has no routes.
+	// sources cover span. It is empty while the hub has no routes, and while isDeferred.
 	sources  []*source
 	watchers []*watcher
+	// isDeferred is true while the topic lacks memory for sources; see admitReplay.
+	isDeferred bool
+	// admissionRevision was the known revision when the topic was opened, or its last deferral ended.
+	admissionRevision domain.Revision
+	// hasStartedLive marks the topic that openStartTopic has exempted from deferral.
+	hasStartedLive bool
 	// isSuspended is true while the sources have no feeds, because the topic lacked memory for their events.
 	isSuspended bool
 	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
@@ -53,11 +59,15 @@ type topic struct {
 
 func (t *topic) close() {
 	t.sample.closeCounter()
+	t.releaseSources()
+	t.trimLog(t.log.endOffset)
+}
+
+func (t *topic) releaseSources() {
 	t.leaveSlowShard()
 	for _, s := range t.sources {
 		s.discardEvents()
 	}
-	t.trimLog(t.log.endOffset)
 	t.setSources(nil)
 }
 
@@ -68,6 +78,9 @@ func (t *topic) setSources(sources []*source) {
 
 // attach adapts the sources to the current routing table, and replaces their closed feeds.
 func (t *topic) attach() {
+	if t.isDeferred {
+		return
+	}
 	t.leaveSlowShard()
 	t.merge()
 	obsolete := make(map[keyspace.Route]*source, len(t.sources))

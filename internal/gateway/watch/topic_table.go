@@ -21,9 +21,15 @@ func (h *Hub) listSearchedTopics(span keyspace.Span) []*topic {
 	return siblings[max(len(siblings)-maxSearchedTopics, 0):]
 }
 
-// findTopic returns the most advanced topic of span that is eligible, or nil.
-func (h *Hub) findTopic(span keyspace.Span, isEligible func(*topic) bool) (selected *topic) {
-	for _, t := range h.listSearchedTopics(span) {
+func listAttachedTopics(siblings []*topic) []*topic {
+	return slices.DeleteFunc(slices.Clone(siblings), func(t *topic) bool { return t.isDeferred })
+}
+
+func compareLogEnds(a, b *topic) int { return cmp.Compare(a.log.through, b.log.through) }
+
+// selectTopic returns the most advanced of topics that is eligible, or nil.
+func selectTopic(topics []*topic, isEligible func(*topic) bool) (selected *topic) {
+	for _, t := range topics {
 		if isEligible(t) && (selected == nil || t.log.through > selected.log.through) {
 			selected = t
 		}
@@ -32,15 +38,28 @@ func (h *Hub) findTopic(span keyspace.Span, isEligible func(*topic) bool) (selec
 }
 
 // openTopic returns the most advanced topic of span that can serve position, or a new one that starts there.
+// Without memory for its sources, the topic is deferred and may start earlier.
 func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
-	if selected := h.findTopic(span, func(t *topic) bool { return t.canServe(position) }); selected != nil {
+	siblings := h.listSearchedTopics(span)
+	if selected := selectTopic(siblings, func(t *topic) bool { return !t.isDeferred && t.canServe(position) }); selected != nil {
 		return selected
 	}
+	isDeferred := len(siblings) > 0 && h.lacksSourceMemory(span)
+	if selected := selectTopic(siblings, func(t *topic) bool { return isDeferred && t.isDeferred && t.log.after <= position }); selected != nil {
+		return selected
+	}
+	return h.addTopic(span, position, isDeferred)
+}
+
+func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, isDeferred bool) *topic {
 	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
 	for _, t := range h.listSearchedTopics(span) {
 		writes.rate = max(writes.rate, t.writes.rate)
 	}
-	opened := &topic{hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes}
+	opened := &topic{
+		hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes,
+		isDeferred: isDeferred, admissionRevision: h.revisions.GetKnownRevision(),
+	}
 	h.topics, h.topicsBySpan[span] = append(h.topics, opened), append(h.topicsBySpan[span], opened)
 	opened.attach()
 	return opened
@@ -51,9 +70,13 @@ func mergeTopics(siblings []*topic) {
 	for _, t := range siblings {
 		t.merge()
 	}
-	slices.SortStableFunc(siblings, func(a, b *topic) int { return cmp.Compare(a.log.through, b.log.through) })
-	previous := siblings[0]
-	for _, next := range siblings[1:] {
+	slices.SortStableFunc(siblings, compareLogEnds)
+	attached := listAttachedTopics(siblings)
+	if len(attached) == 0 {
+		return
+	}
+	previous := attached[0]
+	for _, next := range attached[1:] {
 		from, to := previous, next
 		if previous.isCurrent() {
 			from, to = next, previous
@@ -116,6 +139,9 @@ func (h *Hub) reattachTopics() {
 		}
 	}
 	for _, t := range sortByStart(detached) {
+		if !t.isDeferred && t.shouldDeferGrowth() {
+			t.deferSources()
+		}
 		t.attach()
 	}
 }

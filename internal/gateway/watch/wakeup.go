@@ -10,7 +10,7 @@ func (t *topic) hasWakeup() bool {
 	switch {
 	case t.isChanged, t.isQueued, t.readCount > 0:
 		return true
-	case len(t.sources) == 0: // The next routing table attaches it.
+	case len(t.sources) == 0: // The next routing table or admitDeferredTopics attaches it.
 		return true
 	case t.isBehind():
 		return slices.ContainsFunc(t.sources, func(s *source) bool { return s.isWaiting }) || !t.hasLiveWatcher()

@@ -1,9 +1,7 @@
 package watch
 
 import (
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -15,29 +13,7 @@ const (
 	// namespaces of a stream, that have few watches.
 	reservedWatchDivisor = 8
 	ownerShare           = 0.5
-	// A topic has one source of about sourceBytes for each part of its span. watchBytes covers includedSourceCount.
-	sourceBytes         = 512
-	includedSourceCount = 8
-	// The further sources of all topics may take these multiples of Options.BufferBytes. From the first, a new watch waits
-	// for the replay of an older topic of its span. From the second, it is refused if there is none.
-	sharedSourceRatio, maxSourceRatio = 0.5, 2
 )
-
-func getExcessSourceBytes(sourceCount int) int64 {
-	return int64(max(sourceCount-includedSourceCount, 0)) * sourceBytes
-}
-
-// findStartTopic returns the existing topic for a new watch of span at position, or nil. In that case,
-// hasMemory reports whether another may be opened.
-func (h *Hub) findStartTopic(span keyspace.Span, position domain.Revision) (selected *topic, hasMemory bool) {
-	usedRatio := float64(h.excessSourceBytes) / float64(h.options.BufferBytes)
-	selected = h.findTopic(span, func(t *topic) bool { return t.canServe(position) })
-	if selected != nil || usedRatio < sharedSourceRatio || len(h.getRoutes(span)) <= includedSourceCount {
-		return selected, true
-	}
-	selected = h.findTopic(span, func(t *topic) bool { return t.log.after <= position })
-	return selected, selected != nil || usedRatio < maxSourceRatio
-}
 
 // watchOwner stands for the user of a watch.
 type watchOwner struct {

@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,13 +19,20 @@ const (
 	manyPartsBufferBytes = 512 << 10
 )
 
-// newModelWithManyParts has one event in each of manyPartCount namespaces, four times over.
-func newModelWithManyParts(t *testing.T) (m *model, revisions []domain.Revision) {
-	m = newModel(t, 1, Options{BufferBytes: manyPartsBufferBytes})
+func (m *model) splitType() {
 	for namespace := range manyPartCount {
 		m.routing = m.routing.Assign(getNamespaceSpan(namespace), domain.ShardID(1+namespace%modelShardCount))
 	}
+	for _, shard := range m.shards {
+		shard.closed = m.revision
+	}
 	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
+}
+
+// newModelWithManyParts has one event in each of manyPartCount namespaces, four times over.
+func newModelWithManyParts(t *testing.T) (m *model, revisions []domain.Revision) {
+	m = newModel(t, 1, Options{BufferBytes: manyPartsBufferBytes})
+	m.splitType()
 	for index := range 4 * manyPartCount {
 		revisions = append(revisions, m.put(index%manyPartCount))
 	}
@@ -56,6 +64,142 @@ func TestResumedWatchesOfManyPartsShareTheirReplays(t *testing.T) {
 	m.gateway.Run(c.stream.Close)
 	m.RunFor(time.Second)
 	require.Zero(t, m.hub.excessSourceBytes)
+}
+
+// resumeInDescendingOrder gives each watch its own client, and a start revision that no existing topic covers.
+func (m *model) resumeInDescendingOrder(revisions []domain.Revision, isPaused bool) (clients []*client) {
+	m.knownRevision = m.revision
+	for _, revision := range slices.Backward(revisions) {
+		c := m.openClient()
+		c.isPaused = isPaused
+		c.create(Request{Span: typeSpan, StartRevision: revision})
+		clients = append(clients, c)
+	}
+	return clients
+}
+
+func (m *model) runWithBoundedSources(duration time.Duration) {
+	for range duration / (5 * time.Millisecond) {
+		m.RunFor(5 * time.Millisecond)
+		m.requireBoundedSources()
+	}
+}
+
+func requireAllEvents(clients []*client) {
+	for _, c := range clients {
+		c.requireComplete()
+		require.False(c.t, c.watches[0].isCanceled, c.watches[0].cancelReason)
+	}
+}
+
+func TestReplaysOfManyPartsWaitForMemory(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	clients := m.resumeInDescendingOrder(revisions, false)
+	m.moveNamespace(5, 1, 0)
+	m.runWithBoundedSources(10 * time.Second)
+	requireAllEvents(clients)
+}
+
+func TestCompactedWatchesOfManyPartsExpireWithinTheLimit(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	m.updateState(func(state *cluster.State) { state.CompactRevision = revisions[200] })
+	m.knownRevision = m.revision
+	c := m.openClient()
+	for _, revision := range revisions {
+		c.create(Request{Span: typeSpan, StartRevision: revision})
+	}
+	// The binary search takes up to eight maintenance runs, and the replay follows it.
+	m.runWithBoundedSources(12 * maintenanceInterval)
+	c.requireComplete()
+	for index, w := range c.watches {
+		require.Equal(t, index < 200, w.isCanceled, "watch %d", index)
+	}
+}
+
+func TestDeferredWatchesExpireOnlyForChangesInTheirSpan(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	changeCount := len(revisions)
+	for range 200 {
+		revisions = append(revisions, m.commit(false, "/registry/secrets/n/a"))
+	}
+	m.updateState(func(state *cluster.State) { state.CompactRevision = m.revision })
+	m.knownRevision = m.put(1)
+	c := m.openClient()
+	for _, revision := range revisions {
+		c.create(Request{Span: typeSpan, StartRevision: revision})
+	}
+	m.runWithBoundedSources(5 * time.Second)
+	c.requireComplete()
+	for index, w := range c.watches {
+		require.Equal(t, index < changeCount, w.isCanceled, "watch %d", index)
+	}
+}
+
+func TestPausedReplaysOfManyPartsDelayNoOtherWatch(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	for index := range 2000 {
+		m.put(index % manyPartCount)
+	}
+	paused := m.resumeInDescendingOrder(revisions[:100], true)
+	m.runWithBoundedSources(5 * time.Second)
+	live, otherRange, resumed := m.openClient(), m.openClient(), m.openClient()
+	// The paused clients fill the response memory of unproven readers, which is not under test.
+	for _, c := range []*client{live, otherRange, resumed} {
+		c.stream.window.readBytes = provenReaderBytes
+	}
+	live.create(Request{Span: typeSpan})
+	otherRange.create(Request{Span: keyspace.NewPrefixSpan("/registry/pods/n")})
+	resumed.create(Request{Span: typeSpan, StartRevision: revisions[0]})
+	m.RunFor(10 * time.Millisecond)
+	m.put(1)
+	m.RunFor(100 * time.Millisecond)
+	requireAllEvents([]*client{live, otherRange})
+	m.runWithBoundedSources(5 * time.Second)
+	requireAllEvents([]*client{resumed})
+	for _, c := range paused {
+		c.setPaused(false)
+	}
+	m.runWithBoundedSources(time.Minute)
+	requireAllEvents(paused)
+}
+
+func TestSplitKeepsOpenReplaysWithinTheLimit(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: manyPartsBufferBytes})
+	var revisions []domain.Revision
+	for index := range 2000 {
+		revisions = append(revisions, m.put(index%manyPartCount))
+	}
+	m.readDelay = time.Second
+	clients := m.resumeInDescendingOrder(revisions[:100], false)
+	m.splitType()
+	m.readDelay = 0
+	m.runWithBoundedSources(time.Minute)
+	requireAllEvents(clients)
+}
+
+func TestReplaysBesideADeadShardDelayNoOtherSpan(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	const deadShard = modelShardCount + 1
+	m.startShard(deadShard)
+	m.moveNamespace(9, deadShard, 0)
+	m.RunFor(settleTime)
+	m.shards[deadShard].isDown = true
+	stalled, healthy := m.resumeInDescendingOrder(revisions, false), m.openClient()
+	for _, revision := range slices.Backward(revisions[:20]) {
+		healthy.create(Request{Span: keyspace.Span{Start: getNamespacePrefix(1), End: getNamespacePrefix(5)}, StartRevision: revision})
+	}
+	m.runWithBoundedSources(3 * time.Second)
+	requireAllEvents([]*client{healthy})
+	for range 100 {
+		c := m.openClient()
+		c.create(Request{Span: typeSpan})
+		stalled = append(stalled, c)
+		m.runWithBoundedSources(100 * time.Millisecond)
+		m.put(1)
+	}
+	m.shards[deadShard].isDown = false
+	m.runWithBoundedSources(10 * time.Second)
+	requireAllEvents(stalled)
 }
 
 func TestDistinctWatchesOfManyPartsAreRefusedAtTheLimit(t *testing.T) {

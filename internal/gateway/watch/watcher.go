@@ -46,6 +46,8 @@ type watcher struct {
 	// compactRevision is the compaction at the watch's creation. An event below it expires the
 	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
 	compactRevision domain.Revision
+	// reportedCompactRevision is that of the last compacted read which made the watcher leave a topic.
+	reportedCompactRevision domain.Revision
 	// isFetchingCompaction is true until compactionFetch has confirmed compactRevision. No event is sent before.
 	isFetchingCompaction bool
 	compactionFetch      RevisionFetch
@@ -230,6 +232,7 @@ func (w *watcher) handleCompaction(after, compactRevision domain.Revision) {
 	if position := w.getPosition(); position <= after {
 		w.expire(max(compactRevision, position+2))
 	} else {
+		w.reportedCompactRevision = compactRevision
 		w.moveTo(w.topic.hub.openTopic(w.Span, position))
 	}
 }

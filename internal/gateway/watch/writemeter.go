@@ -43,7 +43,7 @@ type writeSample struct {
 // sampleWrites starts or finishes a sample.
 func (t *topic) sampleWrites(now time.Duration) {
 	switch sample := &t.sample; {
-	case !t.isSuspended:
+	case !t.isSuspended || t.isDeferred:
 		sample.closeCounter()
 		*sample = writeSample{}
 	case sample.counter != nil && now-sample.startTime >= writeSampleDuration:
