@@ -107,6 +107,8 @@ func (a *applier) applyEntry(batch *engine.Batch, input raftgroup.Entry) (*apply
 	result := &applyResult{hasEvents: true, isUnawaited: input.IsUnawaited, previousValues: previousValueMeter{LargeValues: a.largeValues, memory: input.Memory}}
 	writer := a.store.NewWriter(batch)
 	writer.CountsRecreations, writer.AddsKeyChecksums = entry.countsRecreations, entry.addsKeyChecksums
+	// Both begin with codec.Version5.
+	writer.BoundsSegmentBytes = writer.AddsKeyChecksums
 	if err := entry.command.apply(a, writer, result); err != nil {
 		return nil, err
 	}

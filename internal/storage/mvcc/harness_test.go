@@ -68,7 +68,7 @@ func (s *testStore) reopenDatabase() {
 func (s *testStore) runWriter(change func(w *Writer) error) {
 	batch := s.db.NewBatch()
 	w := s.NewWriter(batch)
-	w.CountsRecreations, w.AddsKeyChecksums = s.countsRecreations, s.addsKeyChecksums
+	w.CountsRecreations, w.AddsKeyChecksums, w.BoundsSegmentBytes = s.countsRecreations, s.addsKeyChecksums, s.addsKeyChecksums
 	require.NoError(s.t, change(w))
 	require.NoError(s.t, w.Commit())
 	require.NoError(s.t, batch.Close())

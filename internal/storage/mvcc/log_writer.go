@@ -26,6 +26,9 @@ var (
 // maxRecordEntryCount bounds the entries that a reader decodes to reach one indexed change.
 const maxRecordEntryCount = 64
 
+// maxSegmentScopeBytes bounds the memory of a segment with long namespaces or types.
+const maxSegmentScopeBytes = 512 << 10
+
 // segment is the index of the appended changes above state.indexedThrough, not yet stored.
 type segment struct {
 	// scopes and revisions have the narrowest scope and the revision of each change.
@@ -106,7 +109,7 @@ type changeLogWriter struct {
 }
 
 // logAppend adds a change to the open record of the appended log.
-func (w *changeLogWriter) logAppend(version, previous *domain.KeyValue) {
+func (w *changeLogWriter) logAppend(version, previous *domain.KeyValue, boundsBytes bool) {
 	s := w.store
 	base := s.segment.lastRevision
 	if w.recordEntryCount == 0 {
@@ -115,7 +118,7 @@ func (w *changeLogWriter) logAppend(version, previous *domain.KeyValue) {
 	w.record = appendLogEntry(w.record, base, version, previous)
 	w.recordEntryCount++
 	s.segment.addChange(s.layout.ParseScope(version.Key), version.ModRevision)
-	if len(s.segment.revisions) >= s.blockKeyCount {
+	if len(s.segment.revisions) >= s.blockKeyCount || boundsBytes && len(s.segment.scopes.data) >= maxSegmentScopeBytes {
 		w.sealSegment()
 	} else if w.recordEntryCount == maxRecordEntryCount {
 		w.closeRecord()

@@ -14,8 +14,8 @@ import (
 // markLifetime is how long the mark of an empty namespace stays separate from its type's floor.
 const markLifetime = 24 * time.Hour
 
-// maxRaisedMarkCount bounds Store.raisedMarks to about 10 MB.
-const maxRaisedMarkCount = 50_000
+// maxRaisedMarkBytes bounds Store.raisedMarks, where a mark takes about markOverheadBytes besides its prefix.
+const maxRaisedMarkBytes, markOverheadBytes = 4 << 20, 200
 
 // Mark bounds the discarded changes of a scope.
 type Mark struct {
@@ -137,12 +137,13 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (domain.Revisi
 // not depend on their order. No stored mark or floor is above bound.
 func (w markWriter) raiseMarks(highest map[string]domain.Revision, bound domain.Revision, elapsed time.Duration) error {
 	marks := w.view.openMarks()
-	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
-		w.store.raisedMarks = map[string]*Mark{}
+	if len(w.store.raisedMarks)*(w.store.maxRaisedPrefixBytes+markOverheadBytes) > maxRaisedMarkBytes || w.store.raisedMarks == nil {
+		w.store.raisedMarks, w.store.maxRaisedPrefixBytes = map[string]*Mark{}, 0
 	}
 	marks.updates = w.store.raisedMarks
 	raisedTypes := map[*Mark]bool{}
 	for prefix, revision := range highest {
+		w.store.maxRaisedPrefixBytes = max(w.store.maxRaisedPrefixBytes, len(prefix))
 		scope := w.store.layout.ParseScope(prefix)
 		typeMark, err := marks.updateMark(scope.Type, 0)
 		if err != nil {

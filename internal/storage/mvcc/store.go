@@ -60,6 +60,8 @@ type Store struct {
 	scratch writerScratch
 	// raisedMarks holds the marks that raiseMarks has read and written. Any other change of a mark removes it.
 	raisedMarks map[string]*Mark
+	// maxRaisedPrefixBytes is at or above the length of each key of raisedMarks.
+	maxRaisedPrefixBytes int
 	// nextSegmentEnd is at or below the last revision of every stored segment.
 	nextSegmentEnd domain.Revision
 	// isUncommitted reports that the fields above are ahead of the database.

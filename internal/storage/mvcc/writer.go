@@ -57,6 +57,8 @@ type Writer struct {
 	CountsRecreations bool
 	// AddsKeyChecksums ends the key of each new version with a checksum. All replicas must set it alike.
 	AddsKeyChecksums bool
+	// BoundsSegmentBytes ends a segment at maxSegmentScopeBytes. All replicas must set it alike.
+	BoundsSegmentBytes bool
 
 	storeChange
 	changeLog changeLogWriter
@@ -215,7 +217,7 @@ func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) 
 	}
 	w.addVersion(&version, &w.lookup)
 	w.deadlines.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
-	w.changeLog.logAppend(&version.KeyValue, &w.lookup.KeyValue)
+	w.changeLog.logAppend(&version.KeyValue, &w.lookup.KeyValue, w.BoundsSegmentBytes)
 	return w.finishCall(nil)
 }
 
