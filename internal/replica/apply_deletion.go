@@ -77,6 +77,16 @@ func (s *deletionState) findInterval(revision domain.Revision, isSelected func(k
 	return nil
 }
 
+// findEnd returns the revision that has finished deletion id, or zero if that has no interval.
+func (s *deletionState) findEnd(id uint64) domain.Revision {
+	for _, interval := range slices.Backward(s.Hidden) {
+		if interval.DeletionID == id {
+			return interval.End
+		}
+	}
+	return 0
+}
+
 // addIntervals keeps Hidden sorted by End. Above maxHiddenBytes it widens or merges the oldest intervals, which hides more history.
 func (s *deletionState) addIntervals(added ...wire.HiddenInterval) {
 	added = slices.DeleteFunc(slices.Clone(added), func(interval wire.HiddenInterval) bool {

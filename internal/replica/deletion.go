@@ -43,7 +43,11 @@ func (l *leader) handleDeletion(caller eventloop.Caller, request *wire.DeletionR
 }
 
 func (l *leader) replyToDeletion(caller eventloop.Caller, step *deletionCommand, status wire.Status) {
-	reply := &wire.DeletionReply{Header: l.group.GetHeader(status), IsFinished: l.state.deletions.isFinished(step.ID)}
+	s := &l.state.deletions
+	reply := &wire.DeletionReply{Header: l.group.GetHeader(status), IsFinished: s.isFinished(step.ID), End: s.findEnd(step.ID)}
+	if step.Step == wire.DeletionCommit {
+		reply.KeyCount = l.deletedKeyCount
+	}
 	if status != wire.StatusOK || step.Step != wire.DeletionFence || reply.IsFinished {
 		l.loop.Reply(caller, reply)
 		return
@@ -99,7 +103,7 @@ func (l *leader) deleteSpan(task *eventloop.Task, span keyspace.Span) {
 			l.scanFencedKeys(wire.ScanRequest{Span: span, Limit: flowcontrol.DeleteBatchKeyCount}, resolve)
 		})
 		if page != nil && l.deleteVersions(task, page.KeyValues) {
-			if !page.HasMore {
+			if l.deletedKeyCount += int64(len(page.KeyValues)); !page.HasMore {
 				return
 			}
 			span.Start = page.GetNextKey()

@@ -18,6 +18,8 @@ type leader struct {
 	stateChanges eventloop.Signal
 	source       moveSource
 	destination  moveDestination
+	// deletedKeyCount counts the keys that range deletions have deleted in this term.
+	deletedKeyCount int64
 
 	proposals proposalQueue
 	rounds    roundPipeline

@@ -41,6 +41,8 @@ func (c *clients) sendRangeDeletion(p *process, span keyspace.Span, timeout time
 			} else if errors.Is(err, rangedelete.ErrAborted) {
 				c.history.RemoveRangeDeletion(record)
 				c.result.Counts["answer: aborted range deletion"]++
+			} else if errors.Is(err, rangedelete.ErrNoRevision) {
+				c.result.Counts["answer: range deletion without a revision"]++
 			}
 			if result.PreviousRevision != 0 {
 				c.revisions = append(c.revisions, max(result.PreviousRevision, (result.PreviousRevision+result.Revision)/2))

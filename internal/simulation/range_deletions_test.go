@@ -66,13 +66,19 @@ func (d *deletionTest) moveSpan(span keyspace.Span, destination domain.ShardID) 
 	})
 }
 
-// startDeletion drops the step droppedStep to the late shard until undo is called.
-func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()) {
+// dropStep drops the step droppedStep to the late shard until undo is called.
+func (d *deletionTest) dropStep(droppedStep wire.DeletionStep) (undo func()) {
 	filter := d.world.Filter
 	d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.DeletionRequest)
 		return (!isStep || request.Step != droppedStep || request.Shard == d.earlyShard) && filter(from, to, message)
 	}
+	return func() { d.world.Filter = filter }
+}
+
+// startDeletion calls dropStep, and returns once a deletion waits for droppedStep.
+func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()) {
+	undo = d.dropStep(droppedStep)
 	p := d.getGateway(0).process
 	d.history.AddRangeDeletion(deletedSpan)
 	d.runOnProcess(p, func() {
@@ -85,7 +91,7 @@ func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()
 		return len(deletions) > 0 && (droppedStep == wire.DeletionFence || len(deletions[0].PendingShards) == 1)
 	})
 	d.task.Sleep(time.Second)
-	return func() { d.world.Filter = filter }
+	return undo
 }
 
 // delayLinks gives all links of distant a round trip of 1.2 s, and returns once the nodes have measured it.

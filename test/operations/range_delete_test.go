@@ -91,16 +91,14 @@ func TestRangeDeletion(t *testing.T) {
 		}
 		commitRevision := readLoggedPreviousRevision(t, nodes[0], 4)
 		require.IsIncreasing(t, []int64{before.Header.Revision, commitRevision, firstDeleteRevision, lastDeleteRevision, deletion.Header.Revision})
-		// Each shard's finish follows its last delete, and precedes the revision of the reply.
-		isFinished := false
+		// The revision of the reply is that of the last shard's finish.
 		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
 			response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision))
-			isFinished = isFinished || revision > lastDeleteRevision && (err == nil || revision >= deletion.Header.Revision-1)
 			switch {
 			case revision <= commitRevision:
 				require.NoError(t, err, "revision %d", revision)
 				require.EqualValues(t, 4, response.Count, "revision %d", revision)
-			case isFinished:
+			case revision == deletion.Header.Revision:
 				require.NoError(t, err, "revision %d", revision)
 				require.Zero(t, response.Count, "revision %d", revision)
 			default:

@@ -28,7 +28,7 @@ type Deletion struct {
 	Revision domain.Revision `json:"revision"`
 	// RoundTrip is the longest from its gateway to a node that it needs. The timeouts of DeletionFencing grow with it.
 	RoundTrip time.Duration `json:"round_trip"`
-	// PendingShards are the owners of Span that have not finished their part.
+	// PendingShards are the owners of Span whose requests gateways still hold. One that has finished its part stays while the others progress.
 	PendingShards []domain.ShardID `json:"pending_shards"`
 }
 

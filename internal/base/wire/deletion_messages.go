@@ -21,6 +21,8 @@ const (
 	DeletionFinish
 	// DeletionInherit gives the destination of a move the hidden intervals of the source.
 	DeletionInherit
+	// DeletionQuery changes nothing. The shard answers it once it has finished the deletion.
+	DeletionQuery
 )
 
 // HiddenInterval holds the revisions above After and below End, at which Span may have a part of a deletion.
@@ -69,8 +71,10 @@ type DeletionReply struct {
 	Header
 	// IsFinished reports that the shard has no fence for the deletion, and never will.
 	IsFinished bool
-	// KeyCount belongs to DeletionFence.
+	// KeyCount is the number of fenced keys for DeletionFence. For DeletionCommit, it changes whenever the leader has deleted keys.
 	KeyCount int64
+	// End is that of the deletion's HiddenInterval, or zero if the shard has none.
+	End domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -79,6 +83,7 @@ func (m *DeletionReply) Code(c *codec.Codec) {
 	m.Header.Code(c)
 	c.CodeBool(&m.IsFinished)
 	codec.CodeInt(c, &m.KeyCount)
+	codec.CodeInt(c, &m.End)
 }
 
 // GetKind implements Message.

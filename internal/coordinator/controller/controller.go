@@ -145,7 +145,7 @@ func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor
 	}
 	repairs := repairMonitor{observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
 	c := &controller{term: t, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
-	c.deletions = deletionController{term: t, startVersion: options.View.GetState().Version}
+	c.deletions = deletionController{term: t, startVersion: options.View.GetState().Version, progressDeadlines: map[deletionStepKey]time.Duration{}}
 	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
 	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
 	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}

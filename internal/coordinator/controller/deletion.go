@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 	deletionDecisionTimeout, decisionRoundTripCount = 5 * time.Second, 16
 	// inheritedDecisionTimeout replaces it for a deletion of an earlier term, which may have waited for long already.
 	inheritedDecisionTimeout = time.Second
+	// deletionProgressTimeout is how long the finished shards of a deletion wait for one that deletes no key. It allows
+	// for an election, and progressRoundTripCount for slow links.
+	deletionProgressTimeout, progressRoundTripCount = 3 * time.Second, 8
+	// noProgressDeadline is the deadline of a shard that has finished.
+	noProgressDeadline = time.Duration(math.MaxInt64)
 )
 
 // deletionController ends the range deletions that gateways have started.
@@ -27,6 +33,9 @@ type deletionController struct {
 	// startVersion is the catalog version at the start of the term.
 	startVersion uint64
 	steps        taskSet[deletionStepKey]
+	// progressDeadlines holds when the shard of each running step counts as stalled.
+	progressDeadlines map[deletionStepKey]time.Duration
+	shardFinished     eventloop.Signal
 }
 
 // deletionStepKey identifies a task of a deletion. shard is zero while the deletion is undecided.
@@ -62,7 +71,9 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 			}
 			task.Sleep(timeout + decisionRoundTripCount*state.FindDeletion(key.id).RoundTrip)
 		} else {
+			defer delete(c.progressDeadlines, key)
 			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
+			c.waitForOtherShards(task, key.id)
 			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}
 		}
 		for !c.tryCommand(task, command) {
@@ -77,10 +88,36 @@ func (c *deletionController) finishDeletion(task *eventloop.Task, deletion *clus
 	if deletion.Phase == cluster.DeletionCommitted {
 		request.Step, request.Span, request.Revision = wire.DeletionCommit, deletion.Span.Span, deletion.Revision
 	}
+	key, timeout, keyCount := deletionStepKey{deletion.ID, shard}, deletionProgressTimeout+progressRoundTripCount*deletion.RoundTrip, int64(0)
+	c.progressDeadlines[key] = c.loop.GetTime() + timeout
 	for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
-		if reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply); ok && reply.IsFinished {
+		switch reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply); {
+		case ok && reply.IsFinished:
+			c.progressDeadlines[key] = noProgressDeadline
+			c.shardFinished.Broadcast()
+			return
+		case ok && reply.KeyCount != keyCount:
+			keyCount, c.progressDeadlines[key] = reply.KeyCount, c.loop.GetTime()+timeout
+		}
+	}
+}
+
+// waitForOtherShards returns once all shards of a committed deletion have finished, or one has stalled or has no running step.
+// Gateways hold the span's writes meanwhile, so that those follow the revision of the response. The deleting gateway verifies that.
+func (c *deletionController) waitForOtherShards(task *eventloop.Task, id uint64) {
+	for {
+		deletion, deadline := c.View.GetState().FindDeletion(id), noProgressDeadline
+		if deletion == nil || deletion.Phase != cluster.DeletionCommitted {
 			return
 		}
+		for _, shard := range deletion.PendingShards {
+			deadline = min(deadline, c.progressDeadlines[deletionStepKey{id, shard}])
+		}
+		now := c.loop.GetTime()
+		if deadline == noProgressDeadline || deadline <= now {
+			return
+		}
+		c.shardFinished.Wait(task, deadline-now)
 	}
 }
 

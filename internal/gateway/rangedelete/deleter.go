@@ -32,6 +32,9 @@ const (
 // ErrAborted means that the call has deleted no key, and never will. It wraps gateway.ErrUnavailable.
 var ErrAborted = fmt.Errorf("%w: the DeleteRange has deleted no key", gateway.ErrUnavailable)
 
+// ErrNoRevision means that the deletion has finished, but the span may not be empty at its end. It wraps gateway.ErrUnavailable.
+var ErrNoRevision = fmt.Errorf("%w: the DeleteRange is committed, but has no exact revision", gateway.ErrUnavailable)
+
 var errCanceled = errors.New("the client has canceled the DeleteRange")
 
 // Deleter executes the range deletions of a gateway. It belongs to the event loop.
@@ -66,7 +69,7 @@ type Result struct {
 	// The span has DeletedCount keys at PreviousRevision. Both are zero unless the deletion is known to be committed.
 	PreviousRevision domain.Revision
 	DeletedCount     int64
-	// Revision is at or above the revisions of all deletes. It is valid only without an error.
+	// Revision is at or above the revisions of all deletes, and the span is empty at it. It is valid only without an error.
 	Revision domain.Revision
 }
 
@@ -91,7 +94,7 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 		if err == nil {
 			var result Result
 			err = d.gateway.RunSpanWrite(task, span, func() (err error) {
-				result, err = d.runDeletion(task, id, isCanceled)
+				result, err = d.runDeletion(task, client, id, isCanceled)
 				return err
 			})
 			return result, err
@@ -168,8 +171,11 @@ func (d *Deleter) waitUntil(task *eventloop.Task, condition func() bool) bool {
 	return true
 }
 
-func (d *Deleter) runDeletion(task *eventloop.Task, id uint64, isCanceled func() bool) (result Result, err error) {
-	if result.DeletedCount, err = d.fenceShards(task, id); err == nil {
+func (d *Deleter) runDeletion(task *eventloop.Task, client gateway.ClientID, id uint64, isCanceled func() bool) (result Result, err error) {
+	deletion := d.view.GetState().FindDeletion(id)
+	if deletion == nil || deletion.Phase != cluster.DeletionFencing {
+		err = fmt.Errorf("the controller has aborted range deletion %d", id)
+	} else if result.DeletedCount, err = d.fenceShards(task, deletion); err == nil {
 		// A replica that lacks its fence then answers no read above the commit's revision.
 		result.PreviousRevision = eventloop.Await(task, d.sequencer.AllocateBarrier)
 		if isCanceled() {
@@ -189,20 +195,48 @@ func (d *Deleter) runDeletion(task *eventloop.Task, id uint64, isCanceled func()
 	if err := d.waitForShards(task, id, isCanceled); err != nil {
 		return result, fmt.Errorf("%w: the DeleteRange is committed, and continues: %w", gateway.ErrUnavailable, err)
 	}
-	result.Revision = eventloop.Await(task, func(resolve func(sequencer.Range)) { d.sequencer.Allocate(1, resolve) }).Last
+	if result.Revision, err = d.fetchEndRevision(task, deletion); err == nil {
+		err = d.verifyEmptySpan(task, gateway.ListRequest{Client: client, Span: deletion.Span.Span, Revision: result.Revision})
+	}
+	if err != nil {
+		// The cause is not wrapped, because gateway.ErrCompacted would determine the client's status code.
+		return result, fmt.Errorf("%w: %s", ErrNoRevision, err.Error())
+	}
 	return result, nil
 }
 
-// fenceShards returns the number of keys that a commit deletes.
-func (d *Deleter) fenceShards(task *eventloop.Task, id uint64) (keyCount int64, err error) {
-	deletion := d.view.GetState().FindDeletion(id)
-	if deletion == nil || deletion.Phase != cluster.DeletionFencing {
-		return 0, fmt.Errorf("the controller has aborted range deletion %d", id)
+// fetchEndRevision returns the revision at which the last shard has finished deletion, whose PendingShards must be all its shards.
+func (d *Deleter) fetchEndRevision(task *eventloop.Task, deletion *cluster.Deletion) (end domain.Revision, err error) {
+	task.RunParallel(len(deletion.PendingShards), func(task *eventloop.Task, index int) {
+		request := &wire.DeletionRequest{Target: wire.Target{Shard: deletion.PendingShards[index]}, Step: wire.DeletionQuery, ID: deletion.ID}
+		if reply, ok := d.shards.CallLeader(task, request, shardclient.RequestTimeout).(*wire.DeletionReply); ok && reply.IsFinished {
+			end = max(end, reply.End)
+		} else {
+			err = fmt.Errorf("shard %d has not answered within %v", request.Shard, shardclient.RequestTimeout)
+		}
+	})
+	if err == nil && end == 0 {
+		err = gateway.ErrCompacted
 	}
+	return end, err
+}
+
+// verifyEmptySpan returns nil if request has no key. A shard that finishes early accepts writes if another one stalls,
+// or from a gateway whose view lacks the deletion.
+func (d *Deleter) verifyEmptySpan(task *eventloop.Task, request gateway.ListRequest) error {
+	counted, err := d.gateway.CountKeys(task, request)
+	if err == nil && counted.Count > 0 {
+		return fmt.Errorf("%d keys were written to the range before its last shard finished at revision %d", counted.Count, request.Revision)
+	}
+	return err
+}
+
+// fenceShards returns the number of keys that a commit deletes.
+func (d *Deleter) fenceShards(task *eventloop.Task, deletion *cluster.Deletion) (keyCount int64, err error) {
 	timeout := fenceTimeout + fenceRoundTripCount*deletion.RoundTrip
 	task.RunParallel(len(deletion.PendingShards), func(task *eventloop.Task, index int) {
 		request := &wire.DeletionRequest{
-			Target: wire.Target{Shard: deletion.PendingShards[index]}, Step: wire.DeletionFence, ID: id, Span: deletion.Span.Span, Revision: deletion.Revision,
+			Target: wire.Target{Shard: deletion.PendingShards[index]}, Step: wire.DeletionFence, ID: deletion.ID, Span: deletion.Span.Span, Revision: deletion.Revision,
 		}
 		if reply, ok := d.shards.CallLeader(task, request, timeout).(*wire.DeletionReply); ok && reply.Status == wire.StatusOK && !reply.IsFinished {
 			keyCount += reply.KeyCount

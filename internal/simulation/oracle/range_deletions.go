@@ -33,16 +33,16 @@ func (h *History) RemoveRangeDeletion(request *RangeDeletion) {
 	h.rangeDeletions = slices.DeleteFunc(h.rangeDeletions, func(other *RangeDeletion) bool { return other == request })
 }
 
-// AddRangeDeletionReply records the success of request. previousRevision is zero if the span was empty at revision.
+// AddRangeDeletionReply records the success of request, whose span must be empty at revision. previousRevision is zero if there was no commit.
 func (h *History) AddRangeDeletionReply(request *RangeDeletion, previousRevision, revision domain.Revision, deletedCount int64) {
 	request.previousRevision, request.revision = previousRevision, revision
 	if previousRevision == 0 {
 		h.RemoveRangeDeletion(request)
-		h.AddPage(Page{Span: request.span, Revision: revision, IsCountOnly: true})
 	} else {
 		h.AddRevision(request.floor, previousRevision)
 		h.AddPage(Page{Span: request.span, Revision: previousRevision, IsCountOnly: true, Count: deletedCount})
 	}
+	h.AddPage(Page{Span: request.span, Revision: revision, IsCountOnly: true})
 	h.AddRevision(request.floor, revision)
 }
 
