@@ -80,6 +80,12 @@ func newHandler(f *Frontend) *handler {
 			},
 		}
 	}
+	for _, path := range []string{
+		pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
+		pb.Lease_LeaseGrant_FullMethodName, admin.FullMethod, admin.DataMethod,
+	} {
+		h.methods[path].HasSideEffects = true
+	}
 	h.methods[admin.DataMethod].MaxMessageSize = MaxRequestLimit + admin.MaxBatchBytes + keyspace.MaxKeyBytes
 	h.methods[pb.KV_Txn_FullMethodName].MaxMessageSize += maxUndoOverhead
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]

@@ -25,7 +25,7 @@ func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32, settings ..
 	_, err = socket.Write([]byte(http2.ClientPreface))
 	require.NoError(t, err)
 	var headers bytes.Buffer
-	framer, encoder := http2.NewFramer(socket, nil), hpack.NewEncoder(&headers)
+	framer, encoder := http2.NewFramer(socket, socket), hpack.NewEncoder(&headers)
 	require.NoError(t, framer.WriteSettings(settings...))
 	for name, value := range map[string]string{":method": "POST", ":path": pb.KV_Put_FullMethodName, "content-type": "application/grpc"} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
@@ -36,6 +36,13 @@ func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32, settings ..
 		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
 		require.NoError(t, framer.WriteData(2*index+1, false, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request[:10_000]...)))
 	}
+	go func() {
+		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+			if ping, isPing := frame.(*http2.PingFrame); isPing {
+				_ = framer.WritePing(true, ping.Data)
+			}
+		}
+	}()
 }
 
 func TestPausedUploadsLeaveMemoryForOtherConnections(t *testing.T) {

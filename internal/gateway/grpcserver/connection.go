@@ -68,6 +68,11 @@ type connection struct {
 	unacknowledgedInput int
 	// isProxy is set by a positive SETTINGS_MAX_CONCURRENT_STREAMS, or once sendWindow has exceeded minProxyWindow.
 	isProxy bool
+	// needsEarlyHeaders is set by that setting alone, which HAProxy sends and nginx omits.
+	needsEarlyHeaders bool
+	// unconfirmedStreams have sent early headers, in the order of Stream.pingNumber.
+	unconfirmedStreams []*Stream
+	lastPingNumber     uint64
 
 	sendWindow int64
 	// The windows of the streams are based on initialStreamWindow. pendingWindowDelta is the change of that

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"math/big"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,9 +44,9 @@ func newTestHandler() *testHandler {
 func (h *testHandler) FinishBatch() {}
 
 func (h *testHandler) FindMethod(path string) (*Method, error) {
-	method := &Method{MaxMessageSize: testMessageSize}
+	method := &Method{MaxMessageSize: testMessageSize, HasSideEffects: strings.HasSuffix(path, "Write")}
 	switch path {
-	case "/test/AdmitAndEcho":
+	case "/test/AdmitAndEcho", "/test/AdmitAndWrite":
 		method.AdmitMessage = func(stream *Stream, _ []byte, _ int) { h.heldStreams <- stream }
 		fallthrough
 	case "/test/Echo":
@@ -60,7 +61,9 @@ func (h *testHandler) FindMethod(path string) (*Method, error) {
 		method.HandleMessage = func(stream *Stream, message []byte) {
 			stream.Finish(nil, status.Error(codes.OutOfRange, string(message)))
 		}
-	case "/test/Hold":
+	case "/test/RefuseWrite":
+		method.HandleMessage = func(stream *Stream, _ []byte) { stream.Refuse(NewRefusal(errTooManyStreams)) }
+	case "/test/Hold", "/test/Write":
 		method.HandleMessage = func(stream *Stream, _ []byte) {
 			stream.OnClose = func() { h.closedStreams <- stream }
 			h.heldStreams <- stream

@@ -170,7 +170,7 @@ func (s *Stream) consumeMessages(data []byte, isCopied bool) {
 			return
 		}
 		size += messagePrefixSize
-		if size > len(data) {
+		if s.sendEarlyHeaders(); size > len(data) || s.isAwaitingPing() {
 			break
 		}
 		s.hasRequest = true
@@ -223,6 +223,7 @@ func (s *Stream) checkPartialInput() {
 		s.connection.resetStream(s, http2.ErrCodeFlowControl)
 	case s.inputCharge > 0 && s.connection.budgets[s.inputKind].GetHeadroom() < 0:
 		s.refuse(errPartialBytes)
+	case s.isAwaitingPing(): // resumeAfterPing announces the request.
 	case s.inputState == inputUnannounced && s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
 		s.setPartialInput(nil)
 		s.inputState, s.partialInput = inputPaused, data
@@ -272,7 +273,7 @@ func (s *Stream) checkMessagePrefix(compressionFlag byte, size int) error {
 
 func (s *Stream) closeInput() {
 	s.isInputClosed = true
-	if s.isExpectingRequest() && s.inputState != inputPaused && (len(s.partialInput) > 0 || !s.method.IsBidirectional) {
+	if s.isExpectingRequest() && s.inputState != inputPaused && !s.isAwaitingPing() && (len(s.partialInput) > 0 || !s.method.IsBidirectional) {
 		s.fail(errMissingRequest)
 	}
 }
@@ -319,6 +320,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 		}
 		// HAProxy enlarges its window only after the first response. A gRPC client omits this setting or sends zero.
 		if setting.ID == http2.SettingMaxConcurrentStreams && setting.Val > 0 {
+			c.needsEarlyHeaders = true
 			c.markProxy()
 		}
 	}

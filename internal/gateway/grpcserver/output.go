@@ -59,7 +59,7 @@ func (s *Stream) releaseTransfer() {
 // round-robin order, until about Server.getWriteSize.
 func (c *connection) appendOutput(buffer []byte) []byte {
 	c.applyWindowSetting()
-	buffer = append(buffer, c.controlFrames...)
+	buffer = c.appendHeadersPing(append(buffer, c.controlFrames...))
 	if c.controlFrames = c.controlFrames[:0]; cap(c.controlFrames) > maxIdleControlCapacity {
 		c.controlFrames = nil
 	}

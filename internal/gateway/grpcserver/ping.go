@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -25,6 +26,7 @@ var (
 func (c *connection) handlePing(frame *http2.PingFrame) {
 	switch {
 	case frame.IsAck():
+		c.confirmHeaders(binary.BigEndian.Uint64(frame.Data[:]))
 		if frame.Data == drainPingData && c.phase == phaseAnnounced {
 			c.stopAcceptingStreams()
 		}

@@ -41,6 +41,9 @@ type Method struct {
 	// IsBidirectional marks a long-lived call with any number of requests. Shutdown ends such a
 	// call with Unavailable instead of waiting for it. Any other method receives one request.
 	IsBidirectional bool
+	// HasSideEffects marks a call that must not be resent once it has reached the handler. A bidirectional
+	// method must not set it.
+	HasSideEffects bool
 	// MaxMessageSize is the size limit of one request, in bytes.
 	MaxMessageSize int
 	// TooLargeError replaces the ResourceExhausted status of a request above MaxMessageSize.

@@ -111,6 +111,8 @@ type Stream struct {
 	inputCharge int
 	inputKind   memoryKind
 	inputState  inputState
+	// pingNumber, unless it is zero, identifies the PING whose acknowledgement the request awaits.
+	pingNumber uint64
 	// followingSize is the number of bytes that the queued parts of a message still lack.
 	followingSize int
 	// unacknowledgedInput counts the bytes received since the last WINDOW_UPDATE.
