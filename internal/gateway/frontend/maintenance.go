@@ -100,7 +100,10 @@ func (f *Frontend) listAlarms(_ *eventloop.Task, request *pb.AlarmRequest) (*pb.
 }
 
 // listMembers reports the gateways, which are what a client can connect to.
-func (f *Frontend) listMembers(*eventloop.Task, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+func (f *Frontend) listMembers(_ *eventloop.Task, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	if f.getState().ClusterID == 0 {
+		return nil, admin.ErrNoCatalog
+	}
 	scheme := "http://"
 	if f.options.TLSConfig != nil {
 		scheme = "https://"
@@ -112,6 +115,11 @@ func (f *Frontend) listMembers(*eventloop.Task, *pb.MemberListRequest) (*pb.Memb
 				ID: uint64(node.ID), Name: fmt.Sprintf("gateway-%d", node.ID), ClientURLs: []string{scheme + node.ClientAddress},
 			})
 		}
+	}
+	// clientv3 replaces its endpoints by a linearizable list, and never recovers from an empty one.
+	// Admin clients need only the header, and omit that option.
+	if len(response.Members) == 0 && request.Linearizable {
+		return nil, status.Error(codes.Unavailable, "kshard: no gateway has registered in the catalog yet")
 	}
 	return response, nil
 }

@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
@@ -45,4 +48,18 @@ func TestCallsBeforeRoutingTableBlockNoHealthCheck(t *testing.T) {
 		return len(results) == callCount-1
 	})
 	group.Wait()
+}
+
+func TestMemberListFailsInsteadOfBeingEmpty(t *testing.T) {
+	f := startFixture(t, Options{})
+	getCode := func(isLinearizable bool) codes.Code {
+		client := pb.NewClusterClient(f.client.ActiveConnection())
+		return status.Code(getError(client.MemberList(f.ctx, &pb.MemberListRequest{Linearizable: isLinearizable})))
+	}
+	f.runOnLoop(func() { f.changeState(func(state *cluster.State) { state.Nodes = nil }) })
+	assert.Equal(t, codes.Unavailable, getCode(true))
+	assert.Equal(t, codes.OK, getCode(false), "admin clients need the cluster ID")
+
+	f.runOnLoop(func() { f.changeState(func(state *cluster.State) { state.ClusterID = 0 }) })
+	assert.Equal(t, codes.Unavailable, getCode(false))
 }
