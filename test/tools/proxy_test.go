@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ type proxyTarget struct {
 	files   transport.TLSInfo
 }
 
-func buildNginxCommand(t *testing.T, listenAddress string, target proxyTarget) []string {
+func buildNginxCommand(t *testing.T, listenAddress string, target proxyTarget, directives ...string) []string {
 	scheme, tlsDirectives := "grpc", ""
 	if !target.files.Empty() {
 		scheme, tlsDirectives = "grpcs", fmt.Sprintf(
@@ -57,7 +58,7 @@ http {
     client_max_body_size 0;
     location / { grpc_pass %s://%s; %s }
   }
-}`, listenAddress, scheme, target.address, tlsDirectives))
+}`, listenAddress, scheme, target.address, tlsDirectives+strings.Join(directives, " ")))
 	return []string{harness.FindProgram(t, "nginx"), "-e", "stderr", "-p", t.TempDir(), "-c", configuration}
 }
 
@@ -161,11 +162,16 @@ func checkAllSizes(t *testing.T, client *clientv3.Client, prefix string) error {
 	return nil
 }
 
-// startProxy returns a client of the proxy that buildCommand configures.
-func startProxy(t *testing.T, buildCommand func(listenAddress string) []string) *clientv3.Client {
+// launchProxy returns the proxy that buildCommand configures, and a client of it.
+func launchProxy(t *testing.T, buildCommand func(listenAddress string) []string) (*harness.Process, *clientv3.Client) {
 	address := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1))
 	proxy := harness.StartProcess(t, filepath.Join(t.TempDir(), "proxy.log"), buildCommand(address)...)
-	client := harness.NewClient(t, []string{address})
+	return proxy, harness.NewClient(t, []string{address})
+}
+
+// startProxy returns the client of launchProxy once the proxy serves it.
+func startProxy(t *testing.T, buildCommand func(listenAddress string) []string) *clientv3.Client {
+	proxy, client := launchProxy(t, buildCommand)
 	proxy.WaitUntil(t, "a read through the proxy succeeds", func() error {
 		_, err := client.Get(harness.NewContext(t), "/probe")
 		return err
