@@ -67,15 +67,27 @@ func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *set
 
 // createObject has no effect if the key exists, as it does after an earlier copy of the request, or if isFenceHeld is false.
 func (e *Etcd) createObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, isFenceHeld clientv3.Cmp) error {
-	put := clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))
-	_, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld, clientv3.Compare(clientv3.ModRevision(object.Key), "=", 0)}, put)
-	if errors.Is(err, rpctypes.ErrRequestTooLarge) {
-		err = e.commitOnce(ctx, isFenceHeld, put)
+	const maxRenewalCount = 3
+	err := e.putIfAbsent(ctx, object, lease, isFenceHeld)
+	// A put can wait at a failing member for longer than its lease lasts.
+	for count := 0; count < maxRenewalCount && errors.Is(err, rpctypes.ErrLeaseNotFound); count++ {
+		if lease, err = newLeaseGranter(e).getLease(ctx, object.Deadline); err == nil {
+			err = e.putIfAbsent(ctx, object, lease, isFenceHeld)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("put key %q: %w", object.Key, err)
 	}
 	return nil
+}
+
+func (e *Etcd) putIfAbsent(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, isFenceHeld clientv3.Cmp) error {
+	put := clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))
+	_, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld, clientv3.Compare(clientv3.ModRevision(object.Key), "=", 0)}, put)
+	if errors.Is(err, rpctypes.ErrRequestTooLarge) {
+		err = e.commitOnce(ctx, isFenceHeld, put)
+	}
+	return err
 }
 
 // leaseGranter shares one lease among the keys that expire within leaseInterval of each other.

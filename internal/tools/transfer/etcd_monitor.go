@@ -42,9 +42,12 @@ func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
 	}
 }
 
+// errOtherCluster is the middle of the message of checkClusterID.
+var errOtherCluster = errors.New("belongs to cluster")
+
 func (e *Etcd) checkClusterID(clusterID uint64) error {
 	if clusterID != e.clusterID {
-		return fmt.Errorf("%q belongs to cluster %x, expected %x", e.client.Endpoints(), clusterID, e.clusterID)
+		return fmt.Errorf("%q %w %x, expected %x", e.client.Endpoints(), errOtherCluster, clusterID, e.clusterID)
 	}
 	return nil
 }
@@ -82,6 +85,8 @@ func (a *etcdAvailability) isAvailable() bool {
 type etcdMonitor struct {
 	givenEndpoints []string
 	startTime      time.Time
+	// setEndpoints changes the endpoints of the monitored client.
+	setEndpoints func(...string)
 	// mutex guards the fields below.
 	mutex        sync.Mutex
 	availability etcdAvailability
@@ -90,9 +95,12 @@ type etcdMonitor struct {
 	endpointErrors []error
 	// failureTimes maps the index of each failing endpoint to the start of its first failed probe.
 	failureTimes map[int]time.Time
+	// selectedEndpoints is the result of selectEndpoints. exclusionCount is the number of its changes that omitted an endpoint.
+	selectedEndpoints []string
+	exclusionCount    int
 }
 
-// startMonitor probes until ctx ends. It fails if etcd refuses the probe's call.
+// startMonitor probes, and selects the endpoints of e, until ctx ends. It fails if etcd refuses the probe's call.
 func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 	if _, err := callEtcd(ctx, e.client.AlarmList); err != nil {
 		return nil, fmt.Errorf("list the alarms: %w", err)
@@ -100,6 +108,7 @@ func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 	now := time.Now()
 	m := &etcdMonitor{
 		givenEndpoints: e.client.Endpoints(), startTime: now, availability: etcdAvailability{writableTime: now, probeTime: now}, failureTimes: map[int]time.Time{},
+		selectedEndpoints: e.client.Endpoints(), setEndpoints: e.client.SetEndpoints,
 	}
 	m.startProbes(ctx, e, m.givenEndpoints)
 	return m, nil
@@ -138,6 +147,7 @@ func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) 
 func (m *etcdMonitor) recordProbe(index int, member *Etcd, term uint64, startTime time.Time, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	defer m.selectEndpoints(time.Now())
 	failureTime, hadFailed := m.failureTimes[index]
 	if m.endpointErrors[index] = err; err != nil {
 		if !hadFailed {

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -43,7 +41,7 @@ type importer struct {
 	targetState *cluster.State
 	reporter    Reporter
 	id          uint64
-	changes     clientv3.WatchChan
+	watch       sourceWatch
 	copyScan    *etcdScan
 	revision    domain.Revision
 	followed    Totals

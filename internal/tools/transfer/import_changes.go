@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -24,10 +23,6 @@ func (i *importer) readSourceRevision(ctx context.Context) (domain.Revision, err
 		return 0, errors.New("the source was restored or replaced during the import, or --source-endpoints names several clusters")
 	}
 	return domain.Revision(response.Header.Revision), nil
-}
-
-func (i *importer) openWatch(ctx context.Context) {
-	i.changes = i.source.client.Watch(clientv3.WithRequireLeader(ctx), firstKey, clientv3.WithFromKey(), clientv3.WithRev(int64(i.revision)+1), clientv3.WithPrevKV())
 }
 
 // catchUp stores the changes through the source's current revision. The watch covers all keys, so
@@ -123,8 +118,11 @@ func (i *importer) receiveChanges(ctx context.Context) (versions []domain.KeyVal
 	for deadline := time.Now().Add(cutoverPollInterval); byteCount < admin.MaxBatchBytes && time.Now().Before(deadline); {
 		select {
 		case <-timer.C:
+			if len(versions) == 0 {
+				i.replaceStalledWatch(ctx)
+			}
 			return versions, nil
-		case response, isOpen := <-i.changes:
+		case response, isOpen := <-i.watch.changes:
 			if errors.Is(response.Err(), rpctypes.ErrCompacted) {
 				return nil, errSourceCompacted
 			} else if !isOpen || response.Err() != nil {
@@ -138,19 +136,9 @@ func (i *importer) receiveChanges(ctx context.Context) (versions []domain.KeyVal
 					i.lastWrite, i.writeTime = domain.KeyValue{Key: version.Key, ModRevision: version.ModRevision}, time.Now()
 				}
 			}
+			i.watch.recordResponse()
 			timer.Reset(batchDelay)
 		}
 	}
 	return versions, nil
-}
-
-func (i *importer) reopenWatch(ctx context.Context, cause error) error {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	i.reporter.ReportMessage("etcd ended the watch (%v); resuming after revision %d", cause, i.revision)
-	time.Sleep(time.Second)
-	_, err := i.readSourceRevision(ctx)
-	i.openWatch(ctx)
-	return err
 }
