@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
@@ -71,5 +73,28 @@ func TestLosslessRecoveryKeepsTheForksOfAShardReplacedAfterALostMajority(t *test
 			w.waitUntil(task, "a returned node to remove its replica from the store", func() bool { return !hasReplicaDirectory(m, shard) })
 			assert.True(t, hasFileWithPrefix(m, dataDirectory, "fork-shard-"), "node %d has no fork", m.ID)
 		}
+	})
+}
+
+// No replica can prove that the last entry of the former leader was never committed.
+func TestKnownIssueLosslessRecoveryLeavesAForkOfAFormerLeader(t *testing.T) {
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {
+		w.isPaused = true
+		task.Sleep(3 * time.Second)
+		shard, filter := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard), w.world.Filter
+		leader := w.appendOnlyToLeader(task, shard)
+		w.crashMachines(leader)
+		task.Sleep(200 * time.Millisecond)
+		w.world.Filter = filter
+		w.moveFirstKey(task, func(moves []cluster.Move) bool { return len(moves) == 0 })
+		task.Sleep(3 * time.Second)
+		assert.False(t, w.recoverAfterPowerLoss(task).MayLoseKeys)
+		w.restartMachines(w.machines...)
+		w.waitUntil(task, "the former leader to remove its replica from the store", func() bool { return !hasReplicaDirectory(leader, shard) })
+		var violation error
+		if hasFileWithPrefix(leader, dataDirectory, "fork-shard-") {
+			violation = errors.New("the former leader has a fork, although no write is lost")
+		}
+		knownissue.ExpectFailure(t, violation, "has a fork")
 	})
 }

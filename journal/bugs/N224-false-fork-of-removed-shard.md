@@ -8,4 +8,5 @@
 - **Cost:** none.
 - **Test:** `TestLosslessRecoveryLeavesNoForkOfARemovedShard` (simulation), which fails without the fix.
 - **Open:** a former leader whose log ends in uncommitted entries of an earlier term still raises the alarm, since nothing proves that the successor has them.
-  `lagging-replica-raises-false-alarm.py` shows it. It has no expected-failure test.
+  `lagging-replica-raises-false-alarm.py` and `TestKnownIssueLosslessRecoveryLeavesAForkOfAFormerLeader` (simulation, expected to fail) show it.
+  No fix was built: a proof needs the terms of the source's log, and trusting the plan instead could hide lost writes, as in N292.

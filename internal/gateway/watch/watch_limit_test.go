@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 const (
@@ -232,4 +234,24 @@ func TestStreamKeepsNoCapacityForCanceledWatches(t *testing.T) {
 	require.LessOrEqual(t, cap(c.stream.watchers), 8)
 	require.Len(t, c.stream.watchersByID, 1)
 	require.Equal(t, 1, c.watches[watchCount-1].eventCount)
+}
+
+// A deferred watch waits until the running replays of its span have finished.
+func TestKnownIssueDeferredWatchOfManyPartsWaitsForOtherReplays(t *testing.T) {
+	checkFirstEvent := func(otherReplayCount int) (violation error) {
+		m, revisions := newModelWithManyParts(t)
+		for index := range 20000 {
+			m.put(index % manyPartCount)
+		}
+		m.readDelay = 2 * time.Second
+		clients := m.resumeInDescendingOrder(revisions[:otherReplayCount+1], false)
+		m.RunFor(10 * time.Second)
+		require.NotZero(t, clients[0].watches[0].eventCount)
+		if clients[otherReplayCount].watches[0].eventCount == 0 {
+			violation = errors.New("the last resumed watch has no event after 10 s")
+		}
+		return violation
+	}
+	require.NoError(t, checkFirstEvent(2))
+	knownissue.ExpectFailure(t, checkFirstEvent(12), "has no event")
 }
