@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,9 @@ func FormatLoopbackAddress(port int) string {
 }
 
 func arePortsFree(startPort, portCount int) bool {
+	// A child that a parallel test forks meanwhile would keep a closed listener's port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for port := startPort; port < startPort+portCount; port++ {
 		listener, err := net.Listen("tcp", FormatLoopbackAddress(port))
 		if err != nil || listener.Close() != nil {
