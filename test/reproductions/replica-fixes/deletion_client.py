@@ -1,0 +1,1 @@
+../successor-fixes/deletion_client.py

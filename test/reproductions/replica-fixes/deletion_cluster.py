@@ -1,0 +1,1 @@
+../range-deletes/deletion_cluster.py
