@@ -3,6 +3,7 @@ package harness
 import (
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 	"testing"
@@ -46,6 +47,10 @@ func FormatLoopbackAddress(port int) string {
 }
 
 func arePortsFree(startPort, portCount int) bool {
+	// The first use of a process forks without ForkLock, to detect pidfd support. This call completes that fork.
+	if process, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = process.Release()
+	}
 	// A child that a parallel test forks meanwhile would keep a closed listener's port until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
