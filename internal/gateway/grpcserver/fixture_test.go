@@ -277,7 +277,7 @@ func (c *frameClient) countDataUntilPing() (byteCount int) {
 			case *http2.DataFrame:
 				byteCount += len(frame.Data())
 			case *http2.PingFrame:
-				isAnswered = true
+				isAnswered = frame.IsAck()
 			}
 		}
 	}
