@@ -192,9 +192,9 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 			return err
 		}
 	}
-	isOmitted, hasEffect := false, false
+	isOmitted, hasEffect, isSuperseded := false, false, a.applyUndoFloor(write, result)
 	previous, err := writer.GetLatestIf(write.Key, func(metadata domain.KeyValue, valueSize int) bool {
-		reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &metadata)
+		reply.Revision, reply.Succeeded = write.Revision, !isSuperseded && evaluateCompares(write.Compares, &metadata)
 		hasEffect = reply.Succeeded && (write.Mutation == wire.MutationPut || write.Mutation == wire.MutationDelete && metadata.IsLive())
 		needsValue := result.needsReplyValue(write, reply) || hasEffect && result.hasEvents
 		isOmitted = needsValue && !result.previousValues.tryAddValue(valueSize)
@@ -257,6 +257,21 @@ func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *
 		return true, err
 	}
 	return false, err
+}
+
+// applyUndoFloor raises state.UndoFloor if write is a fence, and else compares write with it. See wire.CompareLastChange.
+func (a *applier) applyUndoFloor(write *orderedWrite, result *applyResult) (isSuperseded bool) {
+	for _, compare := range write.Compares {
+		if compare.Field != wire.CompareLastChange {
+			continue
+		}
+		if operand := domain.Revision(compare.Operand); write.Mutation != wire.MutationNone {
+			isSuperseded = isSuperseded || operand <= a.state.UndoFloor
+		} else if floor := min(operand, write.Revision); floor > a.state.UndoFloor {
+			a.state.UndoFloor, result.hasNewOwnership = floor, true
+		}
+	}
+	return isSuperseded
 }
 
 // compareLastDeletion evaluates the wire.CompareLastChange conditions of a write whose key is absent.

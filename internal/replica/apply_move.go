@@ -82,6 +82,9 @@ func (m *moveCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult
 		s.addSpan(ownedSpan{Span: move.Span, RoutingVersion: request.RoutingVersion})
 		// The copy may hold history that this shard has already discarded for its other spans.
 		s.DiscardedRevision = 0
+		if writer.AddsKeyChecksums { // The entry has codec.Version5.
+			s.UndoFloor = m.Revision // This is above each floor that the source had before its fence.
+		}
 	case wire.StepRelease:
 		s.removeSpan(move.Span)
 		s.ReleaseCount++

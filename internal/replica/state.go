@@ -119,6 +119,8 @@ type ownership struct {
 	ResetRevision domain.Revision
 	// CompleteRevision is the revision through which that ingest has stored all its versions, or zero.
 	CompleteRevision domain.Revision
+	// UndoFloor is the lowest read revision on which a write with wire.CompareLastChange may be based.
+	UndoFloor domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -130,8 +132,9 @@ func (o *ownership) Code(c *codec.Codec) {
 	codec.CodeInt(c, &o.ReleaseCount)
 	codec.CodeInt(c, &o.IngestID)
 	codec.CodeInt(c, &o.ResetRevision)
-	if c.RequireVersion(codec.Version5, o.CompleteRevision != 0) {
+	if c.RequireVersion(codec.Version5, o.CompleteRevision != 0 || o.UndoFloor != 0) {
 		codec.CodeInt(c, &o.CompleteRevision)
+		codec.CodeInt(c, &o.UndoFloor)
 	}
 }
 

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -54,5 +55,51 @@ func TestLateRequestsOfRestoreHaveNoEffect(t *testing.T) {
 			replayWrites()
 			require.Empty(t, listObjects(t, client, 0))
 		})
+	}
+}
+
+func TestLateWriteOfFailedUndoDoesNotOverwriteALaterUndo(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), t.TempDir()
+	client, connection := harness.NewClient(t, cluster.Endpoints), harness.DialWithStaticWindows(t, cluster.Endpoints[0])
+	for _, value := range []string{"outdated", "current"} {
+		putValue(t, client, getPodKey(0), value)
+		cluster.RequireSubcommand(t, "backup", filepath.Join(directory, value))
+	}
+	expected, heldRequests := listObjects(t, client, 0), make(chan []byte, 1)
+	const txnMethod = "/etcdserverpb.KV/Txn"
+	endpoint := startProxy(t, connection, func(method string, request []byte) []byte {
+		if method != txnMethod {
+			return request
+		}
+		select {
+		case heldRequests <- request:
+		default: // This is a retry.
+		}
+		return []byte{0xff} // A malformed request ends the command.
+	})
+	for file, summary := range map[string]string{"current": "1 identical", "outdated": "1 kept"} {
+		require.NotZero(t, startSubcommand(t, []string{endpoint}, "restore", filepath.Join(directory, "outdated"), "--prefix=/", "--overwrite").WaitForExit(t))
+		require.Len(t, heldRequests, 1)
+		require.Contains(t, cluster.RequireSubcommand(t, "restore", filepath.Join(directory, file), "--prefix=/"), summary)
+		require.NoError(t, connection.Invoke(harness.NewContext(t), txnMethod, new(<-heldRequests), new([]byte), grpc.ForceCodec(rawCodec{})))
+		require.Equal(t, expected, listObjects(t, client, 0))
+	}
+}
+
+func TestConcurrentAdminCommandsAllTakeEffect(t *testing.T) {
+	t.Parallel()
+	const commandCount = 8
+	cluster := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	var commands []*harness.Process
+	for index := range commandCount {
+		commands = append(commands, startSubcommand(t, cluster.Endpoints, "move", fmt.Sprintf("/registry/concurrent%d/", index), "--to=1"))
+	}
+	for _, command := range commands {
+		require.Zero(t, command.WaitForExit(t))
+	}
+	rules := cluster.RequireSubcommand(t, "rule", "list")
+	for index := range commandCount {
+		require.Contains(t, rules, fmt.Sprint("concurrent", index))
 	}
 }

@@ -20,6 +20,9 @@ const (
 
 // CompareLastChange is CompareModRevision, except that it also sees the deletion of an absent key. It supports only
 // OperatorLess, and is false if compaction may have discarded a deletion at or above the operand.
+//
+// In a write with MutationNone it is a fence, and raises the shard's undo floor to the operand, or at most to the write's
+// revision. In any other write it is false unless the operand is above that floor.
 const CompareLastChange CompareTarget = 100
 
 // CompareOperator relates the key's field, on the left, to the operand.

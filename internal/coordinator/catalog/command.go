@@ -23,10 +23,12 @@ var (
 	ErrConflict = errors.New("conflict with the catalog's state")
 	// ErrAlreadyCompacted means that an earlier compaction covers the revision.
 	ErrAlreadyCompacted = errors.New("revision is already compacted")
+	// ErrSuperseded means that another admin call has taken effect since the catalog version of this one.
+	ErrSuperseded = errors.New("superseded by another admin call")
 )
 
 // errorKinds gives each error its code in messages and on disk: the index. Only append to it.
-var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted}
+var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted, ErrSuperseded}
 
 // commandError is an error of one of the errorKinds with a specific message.
 type commandError struct {

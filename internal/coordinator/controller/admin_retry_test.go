@@ -48,8 +48,8 @@ func TestLateCopyDoesNotRevertALaterCommand(t *testing.T) {
 func TestLateCopyOfACallWithoutEffectChangesNothing(t *testing.T) {
 	c := startCluster(t, 1, 4)
 	sendCancel := c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
-	sendRemoval := c.prepareCall(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})
 	require.NoError(t, sendCancel(nil))
+	sendRemoval := c.prepareCall(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})
 	require.ErrorContains(t, sendRemoval(nil), "does not exist")
 	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
 	c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{})
@@ -72,6 +72,37 @@ func TestKnownIssueLateCancelTakesEffectInFormat4(t *testing.T) {
 	c.restartCatalogLeader()
 	require.NoError(t, sendCancel(nil))
 	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodProgress, admin.Goal{DrainedNode: firstStorageID}, nil), "was cancelled")
+}
+
+// deliverAbandonedCalls returns an error if a call takes effect whose only copy arrives after a later call.
+func deliverAbandonedCalls(t *testing.T, version codec.Version) error {
+	c := newCluster(t, 1, 4)
+	c.options.MaxVersion = version
+	c.startAllNodes()
+	sendSettings := c.prepareCall(admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Second)})
+	require.NoError(t, c.prepareCall(admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)})(nil))
+	// The cancel finds nothing to change.
+	sendDrain := c.prepareCall(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
+	require.NoError(t, c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})(nil))
+	c.restartCatalogLeader()
+	c.RunFor(5 * time.Second)
+	settingsErr, drainErr := sendSettings(nil), sendDrain(nil)
+	c.RunFor(time.Second)
+	state := c.nodes[gatewayID].View.GetState()
+	if isDraining := state.FindNode(firstStorageID).IsDraining; isDraining || state.Settings.MinRetention != time.Hour {
+		return fmt.Errorf("MinRetention is %v and IsDraining is %t", state.Settings.MinRetention, isDraining)
+	}
+	require.ErrorIs(t, settingsErr, admin.ErrSuperseded)
+	require.ErrorIs(t, drainErr, admin.ErrSuperseded)
+	return nil
+}
+
+func TestAbandonedCallDoesNotRevertALaterCall(t *testing.T) {
+	require.NoError(t, deliverAbandonedCalls(t, codec.Version5))
+}
+
+func TestKnownIssueAbandonedCallTakesEffectInFormat4(t *testing.T) {
+	knownissue.ExpectFailure(t, deliverAbandonedCalls(t, codec.Version4), "MinRetention is 1s and IsDraining is true")
 }
 
 func TestRetryGetsTheFirstReply(t *testing.T) {

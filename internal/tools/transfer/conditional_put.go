@@ -13,6 +13,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+// newLastChangeCompare returns the condition that the last change of key is below limit. It needs codec.Version5.
+func newLastChangeCompare(key string, limit domain.Revision) clientv3.Cmp {
+	condition := clientv3.Compare(clientv3.ModRevision(key), "<", int64(limit))
+	condition.GetCompare().Target = pb.Compare_CompareTarget(wire.CompareLastChange)
+	return condition
+}
+
 // putIfUnchanged writes object unless its key has changed since a read at readRevision found modRevision, which is
 // zero for an absent key. The shard evaluates the condition, so after any change of the key, no delayed copy of the
 // request can apply.
@@ -23,8 +30,7 @@ func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, l
 	}
 	// A mod revision of zero recurs after each deletion. Gateways also exempt this condition from their size limit.
 	if c.state.GetFormatVersion() >= codec.Version5 {
-		conditions[0] = clientv3.Compare(clientv3.ModRevision(object.Key), "<", int64(readRevision+1))
-		conditions[0].GetCompare().Target = pb.Compare_CompareTarget(wire.CompareLastChange)
+		conditions[0] = newLastChangeCompare(object.Key, readRevision+1)
 		return callEtcd(ctx, commit)
 	}
 	if modRevision != 0 {

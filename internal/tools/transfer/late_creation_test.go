@@ -26,7 +26,7 @@ type absentKeyServer struct {
 
 func (s *absentKeyServer) Txn(_ context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
 	s.lastRequest = request
-	response := &pb.TxnResponse{Succeeded: true}
+	response := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: true}
 	for _, compare := range request.Compare {
 		var actual int64
 		if compare.Target == pb.Compare_CompareTarget(wire.CompareLastChange) {
@@ -38,12 +38,15 @@ func (s *absentKeyServer) Txn(_ context.Context, request *pb.TxnRequest, _ ...gr
 	return response, nil
 }
 
+func (s *absentKeyServer) newCluster(version codec.Version) *Cluster {
+	return &Cluster{state: &cluster.State{FormatVersion: version}, client: &Etcd{client: &clientv3.Client{KV: clientv3.NewKVFromKVClient(s, nil)}}}
+}
+
 func TestLateCreationIsRefusedBeforeFormatVersion5(t *testing.T) {
 	replayAfterDeletion := func(version codec.Version) error {
 		const readRevision = 10
 		server := &absentKeyServer{}
-		c := &Cluster{state: &cluster.State{FormatVersion: version}, client: &Etcd{client: &clientv3.Client{KV: clientv3.NewKVFromKVClient(server, nil)}}}
-		response, err := c.putIfUnchanged(t.Context(), &domain.KeyValue{Key: "key"}, clientv3.NoLease, 0, readRevision)
+		response, err := server.newCluster(version).putIfUnchanged(t.Context(), &domain.KeyValue{Key: "key"}, clientv3.NoLease, 0, readRevision)
 		require.NoError(t, err)
 		require.True(t, response.Succeeded)
 		server.deleteRevision = readRevision + 2
@@ -56,4 +59,18 @@ func TestLateCreationIsRefusedBeforeFormatVersion5(t *testing.T) {
 	}
 	require.NoError(t, replayAfterDeletion(codec.Version5))
 	knownissue.ExpectFailure(t, replayAfterDeletion(codec.Version4), "created the deleted key again")
+}
+
+func TestKnownIssueUndoSendsNoFenceInFormat4(t *testing.T) {
+	checkFence := func(version codec.Version) error {
+		server := &absentKeyServer{}
+		_, err := new(undoFence).fenceKey(t.Context(), server.newCluster(version), "key", 0)
+		require.NoError(t, err)
+		if server.lastRequest == nil {
+			return errors.New("the writes of an interrupted undo stay valid")
+		}
+		return nil
+	}
+	require.NoError(t, checkFence(codec.Version5))
+	knownissue.ExpectFailure(t, checkFence(codec.Version4), "stay valid")
 }

@@ -170,12 +170,14 @@ type merger struct {
 	reporter Reporter
 	// guard is nil in a dry run.
 	guard *ControllerGuard
+	fence undoFence
 	// serviceHolders is the result of readServiceAllocations before the first write.
 	serviceHolders map[string][]string
 	// liveOrphanKeys is the sorted result of the last checkLiveDependents.
 	liveOrphanKeys []string
-	// allocationMutex serializes the updates of the allocation bitmaps.
-	allocationMutex sync.Mutex
+	// allocationMutex serializes the updates of the allocation bitmaps, and guards hasFencedBitmaps.
+	allocationMutex  sync.Mutex
+	hasFencedBitmaps bool
 	// mutex guards the fields below and the calls of ReportAction.
 	mutex          sync.Mutex
 	counts         map[Action]int64
@@ -237,13 +239,21 @@ func (m *merger) recordAction(key string, action Action) {
 // a delayed retry replaces a concurrent write. A write whose reply was lost counts as ActionIdentical.
 // result has the Value and the ModRevision of the key after the action.
 func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) (action Action, result domain.KeyValue, err error) {
-	for {
+	for needsFence := !m.IsDryRun; ; {
 		current, readRevision, err := m.cluster.client.getObjectAndRevision(ctx, object.Key)
 		if err != nil {
 			return "", result, err
 		}
 		if action = m.selectAction(object, &current); action != ActionCreate && action != ActionOverwrite {
-			return action, current, nil
+			isReadValid := true
+			if needsFence {
+				isReadValid, err = m.fence.fenceKey(ctx, m.cluster, object.Key, readRevision)
+			}
+			if isReadValid || err != nil {
+				return action, current, err
+			}
+			needsFence = false
+			continue
 		}
 		m.replacedOwners.recordWrite(&current, object)
 		if m.IsDryRun {

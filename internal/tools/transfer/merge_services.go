@@ -88,6 +88,14 @@ func (m *merger) reserveAllocations(ctx context.Context, allocations []string) e
 	}
 	m.allocationMutex.Lock()
 	defer m.allocationMutex.Unlock()
+	if !m.hasFencedBitmaps {
+		for _, key := range bitmapKeys {
+			if _, err := m.fence.fenceKey(ctx, m.cluster, m.cluster.state.KeyPrefix+key, 0); err != nil {
+				return err
+			}
+		}
+		m.hasFencedBitmaps = true
+	}
 	for keys := bitmapKeys; len(keys) > 0; {
 		bitmap, readRevision, err := m.cluster.client.getObjectAndRevision(ctx, m.cluster.state.KeyPrefix+keys[0])
 		if err != nil {
