@@ -40,9 +40,6 @@ type Recovery struct {
 	Confirmation string `json:"confirmation,omitempty"`
 	// FilledRevision is above the revisions of those writes, or zero. Spans may be incomplete below it.
 	FilledRevision domain.Revision `json:"filled_revision,omitempty"`
-	// Deletions are the committed range deletions in Spans that a catalog's plan has found during the fill. The lost shard
-	// may have finished one and taken later writes, so the fill omits only the objects that are not newer than its Revision.
-	Deletions []Deletion `json:"deletions,omitempty" since:"5"`
 }
 
 // AreRecoveriesNewer reports whether a is a later value of State.Recoveries than b.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 // decideDeletions ends the unfinished range deletions. Each is committed if any disk has seen its commit,
@@ -27,17 +28,15 @@ func (p *planner) decideDeletions(groups []*group) {
 			committedIDs = append(committedIDs, deletion.ID)
 		}
 	}
-	for _, deletion := range known {
-		if !slices.Contains(committedIDs, deletion.ID) {
-			continue
-		}
-		p.addDeletionToFills(deletion)
+	committed := slices.DeleteFunc(known, func(d cluster.Deletion) bool { return !slices.Contains(committedIDs, d.ID) })
+	for _, deletion := range committed {
 		for _, g := range groups {
 			if slices.Contains(deletion.PendingShards, g.id) || p.hasMissedDeletion(g, deletion) {
 				p.addDeletion(g, deletion)
 			}
 		}
 	}
+	p.reportDeletionsInFills(committed)
 	for index := range p.State.Deletions {
 		if deletion := &p.State.Deletions[index]; slices.Contains(committedIDs, deletion.ID) {
 			deletion.Phase = cluster.DeletionCommitted
@@ -71,14 +70,20 @@ func (p *planner) findEmptyOriginRevision(shard domain.ShardID) domain.Revision 
 	return 0
 }
 
-// addDeletionToFills records the committed deletion in each unfinished fill of its keys, with its highest known revision.
-func (p *planner) addDeletionToFills(deletion cluster.Deletion) {
-	deletion.Phase, deletion.PendingShards = cluster.DeletionCommitted, nil
-	isRecorded := func(d cluster.Deletion) bool { return d.ID == deletion.ID && d.Revision >= deletion.Revision }
-	for index := range p.State.Recoveries {
-		fill := &p.State.Recoveries[index]
-		if fill.IsFilling && slices.ContainsFunc(fill.Spans, deletion.Span.Overlaps) && !slices.ContainsFunc(fill.Deletions, isRecorded) {
-			fill.Deletions = append(slices.DeleteFunc(slices.Clone(fill.Deletions), func(d cluster.Deletion) bool { return d.ID == deletion.ID }), deletion)
+// reportDeletionsInFills names the keys of the committed deletions that an unfinished fill may restore. The fill
+// must not omit them: the reports may be stale, and a restore may have written the same objects after the deletion.
+func (p *planner) reportDeletionsInFills(committed []cluster.Deletion) {
+	for index, deletion := range committed {
+		if slices.ContainsFunc(committed[:index], func(d cluster.Deletion) bool { return d.ID == deletion.ID }) {
+			continue
+		}
+		for _, fill := range p.State.Recoveries {
+			spans := keyspace.IntersectSpans(fill.Spans, []keyspace.Span{deletion.Span.Span})
+			continued := p.State.FindDeletion(deletion.ID)
+			if fill.IsFilling && len(spans) > 0 && (continued == nil || !slices.Contains(continued.PendingShards, fill.Successor)) {
+				p.addLoss("MAY BE LOST: the range delete of %v, because `kshard recover shard %d` with --backup also restores the objects that it has deleted in %v",
+					deletion.Span, fill.Shard, spans)
+			}
 		}
 	}
 }

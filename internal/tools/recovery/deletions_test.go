@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,27 +69,36 @@ func TestStaleDeletionSkipsALaterEmptySuccessor(t *testing.T) {
 	}
 }
 
-func TestFillOfALostShardReceivesOnlyCommittedDeletions(t *testing.T) {
+func TestPlanNamesTheCommittedDeletionThatAFillMayRevert(t *testing.T) {
 	fencing := cluster.Deletion{ID: 5, Phase: cluster.DeletionFencing, Revision: 90, PendingShards: []domain.ShardID{1, 2}}
 	committed := cluster.Deletion{ID: 5, Phase: cluster.DeletionCommitted, Revision: 100}
+	disjoint := committed
+	disjoint.Span.Span = lowerSpans[0]
 	for name, test := range map[string]struct {
-		catalog  []cluster.Deletion
-		fence    *cluster.Deletion
-		expected []cluster.Deletion
+		catalog       []cluster.Deletion
+		fence         *cluster.Deletion
+		expectedCount int
 	}{
-		"the catalog has the commit":        {[]cluster.Deletion{committed}, nil, []cluster.Deletion{committed}},
-		"the catalog has missed the commit": {[]cluster.Deletion{fencing}, &committed, []cluster.Deletion{committed}},
-		"only a shard has the commit":       {nil, &committed, []cluster.Deletion{committed}},
-		"no disk has the commit":            {[]cluster.Deletion{fencing}, nil, nil},
+		"the catalog has the commit":        {[]cluster.Deletion{committed}, nil, 1},
+		"the catalog has missed the commit": {[]cluster.Deletion{fencing}, &committed, 1},
+		"only a shard has the commit":       {nil, &committed, 1},
+		"no disk has the commit":            {[]cluster.Deletion{fencing}, nil, 0},
+		"the fill is outside the range":     {[]cluster.Deletion{disjoint}, nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			reports, options := buildInput(replica.Summary{OwnedSpans: lowerSpans, Deletion: test.fence})
-			reports[0].Catalog = &cluster.State{Version: 6, Settings: options.Settings, LastShardID: 2, Deletions: test.catalog}
+			reports[0].Catalog = &cluster.State{Version: 6, Settings: options.Settings, LastShardID: 2}
+			planWithoutCatalogDeletions, err := BuildPlan(reports, options)
+			require.NoError(t, err)
+			reports[0].Catalog.Deletions = test.catalog
 			plan, err := BuildPlan(reports, options)
 			require.NoError(t, err)
+
 			fill := plan.State.FindFill(upperSpans[0])
-			require.Equal(t, test.expected, fill.Deletions)
+			require.Equal(t, planWithoutCatalogDeletions.State.FindFill(upperSpans[0]), fill, "a stale catalog must not restrict the fill")
 			require.False(t, plan.State.HasPendingDeletion(fill.Successor, upperSpans[0]), "a backup may have later writes")
+			expectedLoss := fmt.Sprintf("--backup also restores the objects that it has deleted in %v", upperSpans)
+			require.Equal(t, test.expectedCount, strings.Count(strings.Join(plan.Losses, "\n"), expectedLoss), plan.Losses)
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -26,21 +25,11 @@ type FillSource struct {
 	Digest []byte
 	file   *File
 	spans  []keyspace.Span
-	// deletions holds cluster.Recovery.Deletions of the unfinished fills of spans.
-	deletions []cluster.Deletion
 }
 
 // OpenFillSource checks the whole file, and that the cluster can store its objects in the sorted spans.
 func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
 	source, digest := &FillSource{file: file, spans: spans}, sha256.New()
-	for _, recovery := range c.state.Recoveries {
-		if recovery.IsFilling && len(keyspace.IntersectSpans(recovery.Spans, spans)) > 0 {
-			source.deletions = append(source.deletions, recovery.Deletions...)
-		}
-	}
-	for _, deletion := range source.deletions {
-		reporter.ReportMessage("the objects in %v through revision %d are omitted, because a range delete has removed them", deletion.Span, deletion.Revision)
-	}
 	totals, err := visitPages(ctx, source.readPages, 1, reporter, "checking", func(_ context.Context, page []domain.KeyValue) error {
 		for _, object := range page {
 			if err := ingest.CheckVersion(c.state.GetLayout(), &object); err != nil {
@@ -68,10 +57,7 @@ func (c *Cluster) IsSourceOf(file *File) bool {
 func (s *FillSource) readPages(yield func([]domain.KeyValue, error) bool) {
 	for page, err := range s.file.readPages() {
 		page = slices.DeleteFunc(page, func(object domain.KeyValue) bool {
-			isDeletedBy := func(d cluster.Deletion) bool {
-				return object.ModRevision <= d.Revision && d.Span.ContainsKey(object.Key)
-			}
-			return !slices.ContainsFunc(s.spans, keyspace.NewKeySpan(object.Key).Overlaps) || slices.ContainsFunc(s.deletions, isDeletedBy)
+			return !slices.ContainsFunc(s.spans, keyspace.NewKeySpan(object.Key).Overlaps)
 		})
 		if !yield(page, err) {
 			return

@@ -1,20 +1,14 @@
 package transfer
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 func drawObjects(random *rand.Rand) (objects []domain.KeyValue, values map[string]string) {
@@ -44,31 +38,6 @@ func TestDifferencesTurnStoredObjectsIntoExpectedOnes(t *testing.T) {
 			}
 		}
 		require.Equal(t, expectedValues, values)
-	}
-}
-
-func TestFillOmitsOnlyTheObjectsThatARangeDeletionHasRemoved(t *testing.T) {
-	var content bytes.Buffer
-	writer, err := backup.NewWriter(&content, backup.Manifest{Revision: 200, Ceiling: 200})
-	require.NoError(t, err)
-	for index, revision := range []domain.Revision{99, 100, 101} {
-		require.NoError(t, writer.AddObject(domain.KeyValue{Key: fmt.Sprintf("%c", 'a'+index), CreateRevision: revision, ModRevision: revision, Version: 1}))
-	}
-	require.NoError(t, writer.Finish())
-	path := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	file, err := OpenFile(path)
-	require.NoError(t, err)
-	defer file.Close()
-
-	spans, deletions := []keyspace.Span{{}}, []cluster.Deletion{{Span: keyspace.BinarySpan{Span: keyspace.Span{Start: "b"}}, Revision: 100}}
-	for isFilling, expectedKeys := range map[bool]string{true: "ac", false: "abc"} {
-		c := &Cluster{state: &cluster.State{Recoveries: []cluster.Recovery{{Spans: spans, IsFilling: isFilling, Deletions: deletions}}}}
-		source, err := c.OpenFillSource(t.Context(), file, spans, silentReporter{})
-		require.NoError(t, err)
-		keys, err := collectKeys(source.readPages)
-		require.NoError(t, err)
-		require.Equal(t, expectedKeys, keys)
 	}
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A shard and most coordinators are lost during a committed range delete of two shards.
 
-`recover shard --backup` must not restore that shard's part of the range. CONTROL=1 loses no coordinator.
+The catalog's plan must say that `recover shard --backup` restores that shard's part of the range.
+CONTROL=1 loses no coordinator, so the range delete continues.
 """
 
 import time
@@ -28,8 +29,10 @@ time.sleep(8)
 if not IS_CONTROL:
     cluster.kill_nodes(*cluster.processes)
     cluster.erase_disks(*LOST_COORDINATORS, *lost_nodes)
-    cluster.recover_catalog()
+    if "--backup also restores the objects that it has deleted" not in cluster.recover_catalog().stdout:
+        report_result(False, "a plan that names the range delete", "none")
     cluster.start_all_nodes()
 cluster.recover_shard(2 if IS_CONTROL else UNKNOWN_SHARD, "--backup=kshard.backup").check_returncode()
 key_counts = [cluster.count_keys(f"/registry/{resource}/") for resource in ("events", "pods")]
-report_result(key_counts == [0, 0], "[0, 0] events and pods", str(key_counts))
+expected_counts = [0 if IS_CONTROL else 15_000, 0]
+report_result(key_counts == expected_counts, f"{expected_counts} events and pods", str(key_counts))
