@@ -98,7 +98,7 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 		if err := r.callAdmin(command.Context(), admin.MethodStatus, admin.StatusRequest{}, &status); err != nil {
 			return err
 		}
-		if err := checkCoordinatorsForFill(status.Nodes); err != nil {
+		if err := checkNodesForFill(status.Nodes); err != nil {
 			return err
 		}
 	}
@@ -122,13 +122,18 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 	return nil
 }
 
-// checkCoordinatorsForFill takes the nodes of a cluster in format version 3. There the controller of an earlier release
-// can move the keys of an unfinished fill, which then refuse its writes permanently.
-func checkCoordinatorsForFill(nodes []admin.Node) error {
+// checkNodesForFill takes the nodes of a cluster in format version 3. There the controller of an earlier release
+// can move the keys of an unfinished fill, which then refuse its writes permanently. A gateway of v0.3.0 lacks
+// the operations with which this command ends a fill.
+func checkNodesForFill(nodes []admin.Node) error {
 	for _, node := range nodes {
 		if node.IsLive && slices.Contains(node.Roles, string(cluster.RoleCoordinator)) && node.MaxFormatVersion < codec.Version5 {
 			return fmt.Errorf("--backup needs format version %d, and coordinator %d could move the shard's keys before that; "+
 				"start the lost nodes empty, run this release on all coordinators without --max-format-version, and repeat the command", codec.Version4, node.ID)
+		}
+		if node.IsLive && slices.Contains(node.Roles, string(cluster.RoleGateway)) && node.MaxFormatVersion < codec.Version4 {
+			return fmt.Errorf("--backup needs format version %d, which gateway %d does not accept; "+
+				"start the lost nodes empty, run this release on all gateways without --max-format-version, and repeat the command", codec.Version4, node.ID)
 		}
 	}
 	return nil
