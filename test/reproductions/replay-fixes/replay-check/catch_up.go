@@ -111,7 +111,7 @@ func measureCatchUp(prefix string, namespaces []string, watchCount int) {
 		}()
 	}
 	behindCount, maxLagSeconds := watchCount, 0
-	for deadline := time.Now().Add(time.Duration(getParameter("SECONDS_LIMIT", behindSeconds*3/2)) * time.Second); behindCount > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Duration(getParameter("SECONDS_LIMIT", behindSeconds*5/4)) * time.Second); behindCount > 0 && time.Now().Before(deadline); {
 		time.Sleep(5 * time.Second)
 		history, behindCount, maxLagSeconds = listRevisions(), 0, 0
 		for index := range positions {
