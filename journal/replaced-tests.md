@@ -88,3 +88,28 @@ One model reviewer read the changes up to 01081dc, and another the rest, up to 6
 | `TestSuccessorOfUnequalLogsNeedsNoSpaceForACopy` | The former disk never returned the space of a deleted replica. The test fails on that disk. |
 | `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate` | Twice the round trip, with the same formula for its limit. The former input passed one run. |
 | `TestStoreMatchesModel`, `checkLateFill`, `readBesideFlood`, `checkExited`, hazards, tests of formats, `revision_floor_test.go` | Additions, setup or comments only. Only golden files of the unreleased format 5 changed. |
+
+## Changes since 060cf46
+
+A model reviewer read the changes up to d068b02. None needed restoring.
+
+### Weaker than before
+
+| Check | What it newly accepts | Why it stays |
+|---|---|---|
+| Refused watches in the simulation | Sources of 1 MiB instead of 4 KiB, in seeds with a watch buffer of 2 KiB. `minSourceLimitBytes` affects no real gateway, whose limit is at least 8 MiB. | 4 KiB are eight sources, and a refusal at the limit is intended. Every refusal is still a violation. The fix does not depend on it: seeds 303328 and 311452 also pass with that minimum at zero. |
+| `TestUnwitnessedRollbackKeepsTheIntactCopy` | Nothing, but it no longer meets a first history with the higher term. | Its assertions are unchanged, and were wrong for that case, in which the intact replica wins. No test was added for that case. |
+| `TestLateFillAfterALostMajorityIsRefusedInFormatVersion3` (removed), `format_3_fill.py`, `fill-beside-nodes-of-v0.3.0.py` | A fill that is refused until `kshard finish-upgrade`. | 90408dd was undone. The test file is as before it, and `TestFillFinishesInFormatVersion3` expects the failure. |
+| The two tests of 90954d0 (removed), `plan-drops-deletion-of-lost-shard.py` | A fill that restores the lost shard's part of a committed range delete, if the plan names it. | That commit was undone, because it [lost live objects](bugs/N341-fill-omits-restored-objects.md). No test expects the former outcome. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `TestRangeDeletion` | It no longer reads the revision before the response's as empty, but as compacted. Each revision now has exactly one accepted result. |
+| The oracle's range deletes | Stricter: the range must be empty at each response's revision. |
+| `TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained` | The case of a missed term is now an expected failure with the same demanded outcome. |
+| `TestLostLargeWriteIsRepeatedOnceALaterOneIsAnswered` | It has the trigger of a removed test of this range, whose demand contradicted N218. |
+| `TestLongRangeDeletionsOnSeveralShardsStarveNoList`, `TestPendingOverrideIsPartOfEachWriteQuorum`, `TestStatusDoesNotTakeADistantFollowerForALaggingOne`, `writePartialBackup`, `startProxy` | Extracted helpers, with the same inputs and checks. |
+| `startIncompletePuts`, `testStore.runWriter`, `splitType`, `check-record.py`, `repeated-plan-keeps-old-floor.py` | Setup or additions only. Only golden files of format 5 changed. |
+| `TestLateCopyOfACallWithoutEffectChangesNothing` | Its second call begins after the first, which would now supersede it. The checks are the same. |
