@@ -16,7 +16,10 @@ type overrideProposer struct {
 }
 
 type coordinatorPresence struct {
-	// list is this node's when the coordinator was last reachable, or was last given an override.
+	// ownerNodes are the coordinator's presumed storage witnesses when it was last reachable: those of this node,
+	// or all storage nodes if it had not answered this process.
+	ownerNodes []domain.NodeID
+	// list is the result of selectOverrideList when the coordinator was last reachable, or was last given an override.
 	list     storageWitnessList
 	lastTime time.Duration
 	// hasOverride is true if this node has proposed one since lastTime.
@@ -31,36 +34,50 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 	for _, owner := range witnesses.Coordinators {
 		presence, isKnown := p.presenceByNode[owner]
 		if !isKnown || isReachable(owner) {
-			presence = coordinatorPresence{list: list, lastTime: now}
+			presence = coordinatorPresence{ownerNodes: witnesses.StorageNodes, lastTime: now}
+			if h.witnessSelector.hasAnsweredWithin(owner, witnessSilenceTimeout) {
+				presence.ownerNodes = list.listNodes()
+			}
+			presence.list, _ = selectOverrideList(list, presence.ownerNodes, witnesses)
 		}
+		next, isUsable := selectOverrideList(list, presence.ownerNodes, witnesses)
 		disk := witnesses.findDisk(owner)
 		overrides, last := h.witness.listOverrides(disk), witnessOverride{IsFinal: true}
 		if len(overrides) > 0 {
 			last = overrides[len(overrides)-1]
 		}
 		// The owner's list is unknown. It may have missed a change that preceded its absence or the start of this process.
-		isOutdated := !presence.list.isEqual(list) || !presence.hasOverride && now-presence.lastTime >= witnessSilenceTimeout
+		isOutdated := !presence.list.isEqual(next) || !presence.hasOverride && now-presence.lastTime >= witnessSilenceTimeout
 		switch {
 		case owner == h.loop.ID || disk == 0 || !witnesses.hasMajority(owner, false, func(node domain.NodeID) bool { return node != owner && isReachable(node) }):
 		case !last.IsFinal:
 			p.completeOverride(owner, last)
-		case isOutdated && canReplaceList(presence.list, list, witnesses):
-			presence.list, presence.hasOverride = list, true
-			p.completeOverride(owner, witnessOverride{Disk: disk, Epoch: (last.Epoch>>32+1)<<32 | uint64(h.loop.Random.Uint32()), List: list})
+		case isOutdated && isUsable:
+			presence.list, presence.hasOverride = next, true
+			p.completeOverride(owner, witnessOverride{Disk: disk, Epoch: (last.Epoch>>32+1)<<32 | uint64(h.loop.Random.Uint32()), List: next})
 		}
 		p.presenceByNode[owner] = presence
 	}
 }
 
-// canReplaceList reports whether next may override previous, the presumed list of an absent owner. A read quorum of two domains needs both,
-// so a list that is short only because of silent nodes would take the read quorum from a disk that returns together with them.
-// If previous has a removed node, it has already lost that tolerance.
-func canReplaceList(previous, next storageWitnessList, witnesses Witnesses) bool {
-	requiredCount := cluster.MinRedundantCount
-	if slices.ContainsFunc(previous.listNodes(), func(node domain.NodeID) bool { return !slices.Contains(witnesses.StorageNodes, node) }) {
-		requiredCount = getMajority(requiredCount)
+// selectOverrideList returns a list that serves an absent owner whether the silent nodes stay down or those of ownerNodes return with it.
+//
+// The nodes of answering must be both of its quorums, so isUsable is false if silent nodes leave them fewer than two domains.
+// A read quorum of two domains needs both, so the remaining ownerNodes of all other domains then form a third.
+func selectOverrideList(answering storageWitnessList, ownerNodes []domain.NodeID, witnesses Witnesses) (list storageWitnessList, isUsable bool) {
+	domains := groupByFailureDomain(witnesses.StorageNodes, witnesses.ZonesByNode).Domains
+	answeringNodes, quorumCount := answering.listNodes(), getMajority(cluster.MinRedundantCount)
+	var silentNodes []domain.NodeID
+	for _, nodes := range domains {
+		if !slices.ContainsFunc(nodes, func(node domain.NodeID) bool { return slices.Contains(answeringNodes, node) }) {
+			silentNodes = append(silentNodes, nodes...)
+		}
 	}
-	return len(next.Domains) >= min(len(groupByFailureDomain(witnesses.StorageNodes, witnesses.ZonesByNode).Domains), requiredCount)
+	silentNodes = slices.DeleteFunc(silentNodes, func(node domain.NodeID) bool { return !slices.Contains(ownerNodes, node) })
+	if list = answering; len(answering.Domains) == quorumCount && len(silentNodes) > 0 {
+		list.Domains = append(slices.Clone(answering.Domains), silentNodes)
+	}
+	return list, len(answering.Domains) >= min(len(domains), quorumCount)
 }
 
 // completeOverride makes one attempt to make pending final. Any coordinator that has stored pending repeats it.

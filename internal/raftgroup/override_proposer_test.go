@@ -1,10 +1,13 @@
 package raftgroup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // The owner and one of three storage nodes lose power together. When they return, another coordinator and storage node have failed.
@@ -27,4 +30,122 @@ func TestListOfTwoDomainsOverridesOneWithRemovedNodes(t *testing.T) {
 	crashNodes(slices.Concat(c.nodes[:1], c.former)...)
 	c.restartNodes(c.owner)
 	require.True(t, c.electsLeader(c.nodes[1:]))
+}
+
+// The owner and node 9 fail. Node 4 joins, and node 8 fails. No node is removed.
+func TestOverrideReplacesAListWithoutRunningQuorum(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.owner, c.added[2])
+	c.RunFor(witnessSilenceTimeout + witnessProbeInterval)
+	c.witnesses.StorageNodes = []domain.NodeID{4, 7, 8, 9}
+	c.witnesses.ZonesByNode = map[domain.NodeID]string{4: "b", 7: "a", 8: "b", 9: "c"}
+	c.RunFor(witnessProbeInterval)
+	crashNodes(c.added[1])
+	c.RunFor(witnessSilenceTimeout + witnessProbeInterval)
+	crashNodes(c.nodes[0])
+	c.RunFor(witnessProbeInterval) // A remaining leader steps down.
+	c.restartNodes(c.owner)
+	require.True(t, c.electsLeader(c.nodes[1:]))
+}
+
+// The owner and node 9 lose power, and node 4 is removed. When they return, nodes 2 and 8 have failed.
+func TestOverrideAfterARemovalKeepsTheReadQuorumOfAReturningZone(t *testing.T) {
+	for _, isProposerRestarted := range []bool{false, true} {
+		c := startOverrideTest(t)
+		c.witnesses.StorageNodes = []domain.NodeID{4, 7, 8, 9}
+		c.waitForSilence()
+		crashNodes(c.owner, c.added[2])
+		c.owner.bootRecord = nil
+		c.RunFor(2 * witnessSilenceTimeout)
+		crashNodes(c.former...)
+		c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
+		c.RunFor(witnessProbeInterval)
+		if isProposerRestarted {
+			c.restartNodes(c.nodes[:2]...)
+			c.waitForSilence()
+			c.RunFor(2 * witnessSilenceTimeout)
+		}
+		crashNodes(c.nodes[1], c.added[1])
+		c.RunFor(witnessProbeInterval) // A remaining leader steps down.
+		c.restartNodes(c.owner, c.added[2])
+		require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}), "isProposerRestarted=%v", isProposerRestarted)
+	}
+}
+
+// Each of five nodes is in any of four zones, or none has a zone. Each is answering, silent or removed, and the owner has listed it or not.
+func TestOverrideListHasQuorumsInAllSmallClusters(t *testing.T) {
+	const nodeCount, stateCount = 5, 6
+	var visitClusters func(zones []string, nodes []overrideNode, firstVariant int)
+	visitClusters = func(zones []string, nodes []overrideNode, firstVariant int) {
+		if len(nodes) == nodeCount {
+			require.NoError(t, checkOverrideList(nodes), "nodes=%+v", nodes)
+			return
+		}
+		for variant := firstVariant; variant < len(zones)*stateCount; variant++ { // Ascending variants omit permutations.
+			node := overrideNode{zone: zones[variant/stateCount], isListed: variant%2 == 0, isAnswering: variant%3 == 0, isRemoved: variant%3 == 1}
+			visitClusters(zones, append(nodes, node), variant)
+		}
+	}
+	visitClusters([]string{""}, nil, 0)
+	visitClusters([]string{"a", "b", "c", "d"}, nil, 0)
+}
+
+// overrideNode is a storage node whose ID is its index.
+type overrideNode struct {
+	zone                             string
+	isListed, isAnswering, isRemoved bool
+}
+
+func checkOverrideList(nodes []overrideNode) error {
+	witnesses := Witnesses{ZonesByNode: map[domain.NodeID]string{}}
+	var ownerNodes, answeringNodes []domain.NodeID
+	for index, node := range nodes {
+		id := domain.NodeID(index)
+		if node.isListed {
+			ownerNodes = append(ownerNodes, id)
+		}
+		if node.isAnswering {
+			answeringNodes = append(answeringNodes, id)
+		}
+		if !node.isRemoved {
+			witnesses.StorageNodes, witnesses.ZonesByNode[id] = append(witnesses.StorageNodes, id), node.zone
+		}
+	}
+	isAnswering := func(id domain.NodeID) bool { return nodes[id].isAnswering }
+	isLost := func(id domain.NodeID) bool { return nodes[id].isRemoved || !isAnswering(id) && !nodes[id].isListed }
+	answering := groupByFailureDomain(answeringNodes, witnesses.ZonesByNode)
+	returned := groupByFailureDomain(slices.DeleteFunc(slices.Clone(witnesses.StorageNodes), isLost), witnesses.ZonesByNode)
+	list, isUsable := selectOverrideList(answering, ownerNodes, witnesses)
+	switch {
+	case len(answering.Domains) < 2:
+		if expected := len(answering.Domains) == len(witnesses.getStorageLists()[0].Domains); isUsable != expected {
+			return fmt.Errorf("list %v has no read quorum, and isUsable is %v", list, isUsable)
+		}
+		return nil
+	case !isUsable || !hasBothQuorums(list, isAnswering):
+		return fmt.Errorf("list %v needs a silent node, or isUsable is false", list)
+	case slices.ContainsFunc(list.listNodes(), isLost):
+		return fmt.Errorf("list %v has a node that is removed or failed before the owner", list)
+	}
+	for _, failed := range returned.Domains {
+		if len(returned.Domains) > 2 && !hasBothQuorums(list, func(id domain.NodeID) bool { return !slices.Contains(failed, id) }) {
+			return fmt.Errorf("list %v needs domain %v after the return of the owner's nodes", list, failed)
+		}
+	}
+	return checkQuorumIntersection(list, len(nodes))
+}
+
+func hasBothQuorums(list storageWitnessList, isRunning func(domain.NodeID) bool) bool {
+	return list.hasWriteQuorum(isRunning) && list.hasReadQuorum(isRunning)
+}
+
+func checkQuorumIntersection(list storageWitnessList, nodeCount int) error {
+	for mask := range 1 << nodeCount {
+		hasStored := func(id domain.NodeID) bool { return mask>>id&1 == 1 }
+		if list.hasWriteQuorum(hasStored) && list.hasReadQuorum(func(id domain.NodeID) bool { return !hasStored(id) }) {
+			return fmt.Errorf("write quorum %b of list %v is disjoint from a read quorum", mask, list)
+		}
+	}
+	return nil
 }

@@ -7,3 +7,4 @@
 - **Fix:** a list that lacks silent nodes needs three domains to become an override. Two suffice if the owner's presumed list has a removed node, so that N171 stays fixed beside a dead storage node.
 - **Cost, by reasoning:** a coordinator that has started after the removal does not know the former list. With only two answering domains of three or more, it proposes no override until a third answers.
 - **Test:** `override_proposer_test.go` in `internal/raftgroup`. `TestOverrideKeepsTheReadQuorumOfAReturningZone` fails without the fix.
+- **Later:** this rule caused N342 and missed N343. [Their fix](N342-coordinator-waits-for-dead-witnesses.md) replaces it.
