@@ -103,8 +103,6 @@ type connection struct {
 	probeTime      time.Duration
 	// recentWrittenBytes is what the socket has accepted since the last checkTimeouts.
 	recentWrittenBytes int
-	// heartbeatTime is the start of the current heartbeatInterval.
-	heartbeatTime time.Duration
 }
 
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
@@ -307,7 +305,6 @@ func (c *connection) checkTimeouts() {
 			stream.addTransferredBytes(c.recentWrittenBytes)
 		}
 	}
-	c.sendHeartbeat()
 	c.recentWrittenBytes = 0
 }
 

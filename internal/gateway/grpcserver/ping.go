@@ -18,14 +18,9 @@ const (
 	minBulkWriteSize = 16 << 10
 )
 
-// A proxy answers the keepalive PINGs of its clients itself, and nginx detects a hung server only by a read
-// timeout. A PING after heartbeatInterval without output lets that timeout be short although watches are idle.
-const heartbeatInterval = 3 * time.Second
-
 var (
-	heartbeatPingData = [8]byte{'a', 'l', 'i', 'v', 'e'}
-	probePingData     = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
-	drainPingData     = [8]byte{'d', 'r', 'a', 'i', 'n'}
+	probePingData = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
+	drainPingData = [8]byte{'d', 'r', 'a', 'i', 'n'}
 )
 
 func (c *connection) handlePing(frame *http2.PingFrame) {
@@ -53,14 +48,4 @@ func (c *connection) appendProbeAcknowledgement(buffer []byte) []byte {
 	}
 	c.isHoldingProbe = false
 	return append(appendFrameHeader(buffer, len(probePingData), http2.FramePing, http2.FlagPingAck, 0), probePingData[:]...)
-}
-
-// sendHeartbeat runs in each sweep. It skips a connection without calls, which nginx would close at any input.
-func (c *connection) sendHeartbeat() {
-	switch {
-	case !c.isProxy || c.streams.streamCount == 0 || c.recentWrittenBytes > 0 || len(c.backlog) > 0:
-		c.heartbeatTime = c.worker.now
-	case c.worker.now-c.heartbeatTime >= heartbeatInterval:
-		c.sendControlFrame(http2.FramePing, 0, 0, heartbeatPingData[:])
-	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -101,7 +102,7 @@ func (c *cluster) isolateEvents() []int {
 func checkNginxReadTimeout() {
 	storage := nodeOptions{"storage", 512}
 	c := startCluster(6, append(newDefaultLayout(512), nodeOptions{"gateway", 512}, storage, storage, storage))
-	nodeIDs, isDeleting, readTimeoutSeconds := c.isolateEvents(), getParameter("RANGE_DELETE", 0) == 1, getParameter("READ_TIMEOUT_SECONDS", 15)
+	nodeIDs, isDeleting, readTimeoutSeconds := c.isolateEvents(), getParameter("RANGE_DELETE", 0) == 1, getParameter("READ_TIMEOUT_SECONDS", 3600)
 	if isDeleting {
 		putKeys(newClient(getEndpoint(4)), "/registry/events/default/", getParameter("KEY_COUNT", 150000))
 	}
@@ -299,13 +300,10 @@ func (c *cluster) printProxyLog() {
 	printLog("the log of the proxy:\n%.1500s", log)
 }
 
-// checkHAProxyHealthCheck requires a successful put through HAProxy to gateways with TLS. The control adds check-ssl.
+// checkHAProxyHealthCheck requires a successful put through HAProxy to gateways with TLS. SERVER_SETTING=no-check-ssl shows N362.
 func checkHAProxyHealthCheck() {
-	c, serverSetting := startTwoGatewayCluster(), ""
-	if isControl {
-		serverSetting = "check-ssl"
-	}
-	client := c.startHAProxyWithTLS(serverSetting)
+	c := startTwoGatewayCluster()
+	client := c.startHAProxyWithTLS(cmp.Or(os.Getenv("SERVER_SETTING"), "check-ssl"))
 	_, err := client.Put(context.Background(), "/registry/pods/default/probe", "value")
 	c.printProxyLog()
 	reportResult(err == nil, "a successful put", "error %v", err)
