@@ -1,6 +1,7 @@
 # A model tester of the fixes to interrupted commands and to transfers
 
 The tested commit is 3a249cdf, and the changes under test were that one and c90fc1b5. Scripts are in `test/reproductions/command-fixes`.
+The later fixes a188c45c and 30c47bef were tested at 67ad8c3b.
 
 ## N381 (outage): a refused command that is repeated blocks `recover shard`
 
@@ -61,14 +62,28 @@ The tested commit is 3a249cdf, and the changes under test were that one and c90f
 - **Script:** `stalled-etcd-member-blocks-export.py`. It failed in 2 of 2 runs. The control, which kills that follower, takes 1.4 s.
 - **Parent:** that of c90fc1b5 fails too.
 
+## N387 (outage): a coordinator's restart adds a long dead node to the witnesses of an absent one
+
+- **Promise:** P8, and `docs/disks.md#restarted-machines`: a coordinator needs "the storage nodes that ran in its last minute", and "one zone may be absent". Another case of N281.
+  The journal of N342 names this cost; the README and the documents do not.
+- **Trigger:** a spare storage node of zone c fails, and 80 s later the zone loses power. Coordinator 1 restarts. After 80 s more, zone b fails, and zone c returns without the spare node.
+  `dead_node_timeout` is 30 minutes, so that the shard keeps one replica in each zone.
+- **Result:** no put succeeds in 45 s. Coordinator 3 logs `absent="[2 5 9]"`, and asks for `--accept-copied-disk`.
+- **Cause:** `updateOverrides` in `internal/raftgroup/override_proposer.go` presumes all storage nodes after a start, and overrides {4}, {5}, {6} with {4}, {5}, {6, 9}.
+- **Script:** `restarted-proposer-adds-dead-witness.py` (about 240 s). It failed in 2 of 2 runs. The control without the restart stalls for 2.0 s.
+- **Parent:** stalls for 1.7 s, so this is a regression of a188c45c.
+
 ## Tried without a find
 
 - `check-undos-during-moves.py`: 9 rounds of an interrupted undo and three concurrent ones during moves, followed by further moves or a crash of all storage nodes. The parent fails in the first round.
 - `check-import-beside-failing-member.py`: a stalled follower from the start and during the cut-over, a stalled leader while the import follows, and a paused leader during the cut-over. Each import ended with equal keys.
 - 1,656 moves to an unreachable shard beside `rule clear --all`, on a busy machine or with pauses of the only coordinator, all exited with 1.
+- The scripts of N291, N332, N334, N341 and N344, and `plan-drops-deletion-of-lost-shard.py`, passed once each. d068b021 was only read.
 
 ## Leads
 
 - One `rule clear` of about 3,000 concurrent commands printed `no rule to clear` after its `rule pin` had succeeded, on a busy machine. It is probably a second run of the handler, as in N383.
 - By reading, `cancelWork` ignores `ErrSuperseded` from `DecideMove`, and its second run no longer knows the shards of a cancelled reservation, so their moves continue.
 - By reading, an undo does not fence the keys that only the interrupted undo's file has. A late Service can then share a node port with a restored one.
+- Two of four storage nodes without zones were down with a coordinator for 80 s, and returned as the other two and another coordinator failed. Writes stalled in 2 runs, and with the parent of a188c45c too,
+  which fits the documented limit of a minute. Only since that commit does the returning coordinator wait at its start, probably because the override counts both nodes as one domain.
