@@ -274,6 +274,7 @@ func (h *Hub) runMaintenance() {
 	now := h.loop.GetTime()
 	h.endStalledStreams(now)
 	h.closeUnusedTopics()
+	h.deferStalledTopics(now)
 	h.admitDeferredTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -77,6 +78,43 @@ func (t *topic) shouldDeferGrowth() bool {
 	h := t.hub
 	return len(h.topicsBySpan[t.span]) > 1 && (t.isReplaying() || !t.hasLiveWatcher()) &&
 		h.lacksSourceMemory(t.span) && len(h.getRoutes(t.span)) > len(t.sources)
+}
+
+func (s *source) awaitsShard() bool {
+	return s.awaitsSlowRead() || (s.feed != nil && !s.feed.isHealthy)
+}
+
+func (t *topic) awaitsShardOrClient() bool {
+	return !t.isDeferred && (!t.hasLiveWatcher() || slices.ContainsFunc(t.sources, (*source).awaitsShard))
+}
+
+// deferStalledTopics frees memory that other spans need. Of the topics of a span that have waited stalledTopicTimeout for a shard
+// or a client, it keeps the oldest that needs history and the oldest that needs none, which the watchers of the others share.
+func (h *Hub) deferStalledTopics(now time.Duration) {
+	var stalled []*topic
+	for _, t := range h.topics {
+		switch {
+		case t.lastCurrentTime > 0 || t.hasStartedLive:
+			// Its watchers must not wait for a replay after the outage.
+		case t.log.through > t.waitStart.revision || !t.awaitsShardOrClient():
+			t.waitStart = revisionSample{now, t.log.through}
+		case now-t.waitStart.time >= stalledTopicTimeout && h.lacksSourceMemory(t.span):
+			stalled = append(stalled, t)
+		}
+	}
+	type groupKey struct {
+		span        keyspace.Span
+		isReplaying bool
+	}
+	hasKeptTopic := map[groupKey]bool{}
+	slices.SortStableFunc(stalled, compareLogEnds)
+	for _, t := range stalled {
+		key := groupKey{t.span, t.isReplaying()}
+		if hasKeptTopic[key] {
+			t.deferSources()
+		}
+		hasKeptTopic[key] = true
+	}
 }
 
 // admitDeferredTopics starts at most one replay for each span.

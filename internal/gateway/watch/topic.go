@@ -41,6 +41,8 @@ type topic struct {
 	wasEvicted bool
 	// stallStart is the last maintenance run at which the log had grown or no event was unmerged.
 	stallStart revisionSample
+	// waitStart is the topic's opening, or the last maintenance run at which the log had grown or awaitsShardOrClient was false.
+	waitStart revisionSample
 
 	// target is the highest revision that an unmerged event or a progress response awaits.
 	target domain.Revision

@@ -58,7 +58,7 @@ func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, isDeferred 
 	}
 	opened := &topic{
 		hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes,
-		isDeferred: isDeferred, admissionRevision: h.revisions.GetKnownRevision(),
+		isDeferred: isDeferred, admissionRevision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position},
 	}
 	h.topics, h.topicsBySpan[span] = append(h.topics, opened), append(h.topicsBySpan[span], opened)
 	opened.attach()

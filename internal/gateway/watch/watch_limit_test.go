@@ -255,3 +255,71 @@ func TestKnownIssueDeferredWatchOfManyPartsWaitsForOtherReplays(t *testing.T) {
 	require.NoError(t, checkFirstEvent(2))
 	knownissue.ExpectFailure(t, checkFirstEvent(12), "has no event")
 }
+
+// checkConcurrentReplays resumes a watch at each of revisions on a span without namespace 9, and returns an error unless each gets its own replay.
+func (m *model) checkConcurrentReplays(revisions []domain.Revision) (violation error) {
+	c, span := m.openClient(), keyspace.Span{Start: getNamespacePrefix(1), End: getNamespacePrefix(2)}
+	// The response memory of unproven readers is not under test.
+	c.stream.window.readBytes = provenReaderBytes
+	for _, revision := range slices.Backward(revisions) {
+		c.create(Request{Span: span, StartRevision: revision})
+	}
+	m.RunFor(time.Millisecond)
+	attached := listAttachedTopics(m.hub.topicsBySpan[span])
+	require.Greater(m.t, len(attached[0].sources), includedSourceCount)
+	if len(attached) < len(revisions) {
+		violation = fmt.Errorf("only %d of %d replays have sources", len(attached), len(revisions))
+	}
+	m.runWithBoundedSources(5 * time.Second)
+	requireAllEvents([]*client{c})
+	return violation
+}
+
+func TestTopicsThatAwaitADeadShardReleaseTheirSources(t *testing.T) {
+	for _, isResumed := range []bool{true, false} {
+		t.Run(fmt.Sprint("isResumed=", isResumed), func(t *testing.T) {
+			m, revisions := newModelWithManyParts(t)
+			const deadShard = modelShardCount + 1
+			m.startShard(deadShard)
+			m.moveNamespace(9, deadShard, 0)
+			m.RunFor(settleTime)
+			m.shards[deadShard].isDown = true
+			var stalled []*client
+			for index := range 40 {
+				m.knownRevision = m.put(1)
+				c, request := m.openClient(), Request{Span: typeSpan}
+				if isResumed {
+					request.StartRevision = revisions[40-index]
+				}
+				c.create(request)
+				stalled = append(stalled, c)
+				m.runWithBoundedSources(10 * time.Millisecond)
+			}
+			m.runWithBoundedSources(2 * stalledTopicTimeout)
+
+			require.NoError(t, m.checkConcurrentReplays(revisions[:5]))
+
+			m.shards[deadShard].isDown = false
+			m.runWithBoundedSources(10 * time.Second)
+			requireAllEvents(stalled)
+		})
+	}
+}
+
+// Six replays reach the limit without a deferred one.
+func TestUnreadReplaysOfManyPartsReleaseTheirSources(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	for index := range 4000 {
+		m.put(index % manyPartCount)
+	}
+	unread := m.resumeInDescendingOrder(revisions[:6], true)
+	m.RunFor(time.Second)
+	require.True(t, m.hub.lacksSourceMemory(typeSpan))
+	m.runWithBoundedSources(2 * stalledTopicTimeout)
+	require.NoError(t, m.checkConcurrentReplays(revisions[:5]))
+	for _, c := range unread {
+		c.setPaused(false)
+	}
+	m.runWithBoundedSources(20 * time.Second)
+	requireAllEvents(unread)
+}
