@@ -51,16 +51,7 @@ func (c *Client) Close() { c.selector.closeConnections() }
 // Call invokes method and stores the reply in result, unless that is nil. While the cluster is
 // unavailable it retries on each working endpoint in turn, until ctx ends.
 func (c *Client) Call(ctx context.Context, method string, body, result any) error {
-	token := rand.Uint64() | 1
-	for {
-		if err := c.callWithToken(ctx, token, method, body, result); !errors.Is(err, ErrSuperseded) || !sleepUnlessDone(ctx, rand.N(retryDelay)) {
-			return err
-		}
-	}
-}
-
-func (c *Client) callWithToken(ctx context.Context, token uint64, method string, body, result any) error {
-	id, err := c.createCallID(ctx, token, method, body)
+	id, err := c.createCallID(ctx, method)
 	if err != nil {
 		return err
 	}
@@ -71,16 +62,16 @@ func (c *Client) callWithToken(ctx context.Context, token uint64, method string,
 	return c.Invoke(ctx, FullMethod, payload, func(reply []byte) error { return DecodeResponse(reply, result) })
 }
 
-// createCallID returns the zero ID for a read-only call, or if the controller is of a release without IDs.
-func (c *Client) createCallID(ctx context.Context, token uint64, method string, body any) (CallID, error) {
-	if slices.Contains(readOnlyMethods, method) || body == (SettingsRequest{}) {
+// createCallID returns the zero ID for a read-only method, or if the controller is of a release without IDs.
+func (c *Client) createCallID(ctx context.Context, method string) (CallID, error) {
+	if slices.Contains(readOnlyMethods, method) {
 		return CallID{}, nil
 	}
 	var progress Progress
 	if err := c.Call(ctx, MethodProgress, Goal{}, &progress); err != nil || progress.CatalogVersion == 0 {
 		return CallID{}, err
 	}
-	return CallID{Token: token, CatalogVersion: progress.CatalogVersion}, nil
+	return CallID{Token: rand.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, nil
 }
 
 // Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries

@@ -41,7 +41,7 @@ type Request struct {
 type CallID struct {
 	// Token is random, and zero for a call without an ID.
 	Token uint64 `json:"token"`
-	// CatalogVersion dates from before the first copy. The client renews it only after ErrSuperseded.
+	// CatalogVersion dates from before the first copy.
 	CatalogVersion uint64 `json:"catalog_version"`
 }
 
@@ -51,15 +51,10 @@ type Response struct {
 	Error string          `json:"error,omitempty"`
 	// IsRetryable marks an Error that a later identical call may not get.
 	IsRetryable bool `json:"is_retryable,omitempty"`
-	// IsSuperseded marks ErrSuperseded.
-	IsSuperseded bool `json:"is_superseded,omitempty"`
 }
 
 // ErrUnavailable marks a failure after which the same call may succeed.
 var ErrUnavailable = errors.New("the cluster is unavailable")
-
-// ErrSuperseded refuses a call because another one has taken effect since CallID.CatalogVersion.
-var ErrSuperseded = errors.New("another admin command has taken effect since this one began; check its result, and repeat this one")
 
 // EncodeRequest returns the payload that calls method with body.
 func EncodeRequest(method string, body any) ([]byte, error) {
@@ -98,7 +93,7 @@ func EncodeResponse(body any, err error) []byte {
 		response.Body, err = json.Marshal(body)
 	}
 	if err != nil {
-		response = Response{Error: err.Error(), IsRetryable: errors.Is(err, ErrUnavailable), IsSuperseded: errors.Is(err, ErrSuperseded)}
+		response = Response{Error: err.Error(), IsRetryable: errors.Is(err, ErrUnavailable)}
 	}
 	payload, _ := json.Marshal(response) // Body is valid JSON, so this cannot fail.
 	return payload
@@ -110,9 +105,7 @@ func DecodeResponse(payload []byte, result any) error {
 	if err := json.Unmarshal(payload, &response); err != nil {
 		return fmt.Errorf("malformed admin response: %w", err)
 	}
-	if response.IsSuperseded {
-		return ErrSuperseded
-	} else if response.Error != "" {
+	if response.Error != "" {
 		return remoteError{message: response.Error, isRetryable: response.IsRetryable}
 	}
 	if result == nil {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -35,16 +36,8 @@ func (c *Client) CallAdmin(task *eventloop.Task, method string, body []byte, tim
 }
 
 // CallFencedAdmin is CallAdmin for a call whose copies share token, and all follow the catalog version since.
-// No copy changes the catalog after one of them has been answered, or after another call has taken effect above since.
+// No copy changes the catalog after one of them has been answered.
 func (c *Client) CallFencedAdmin(task *eventloop.Task, token, since uint64, method string, body []byte, timeout time.Duration) ([]byte, error) {
-	if c.view.GetState().Version < since {
-		// This updates the view, whose version would make the call seem superseded.
-		startTime := c.loop.GetTime()
-		if _, err := c.executeWithTimeout(task, emptyCommand, timeout); err != nil {
-			return nil, err
-		}
-		timeout -= c.loop.GetTime() - startTime
-	}
 	from := c.getPosition()
 	from.Version = min(from.Version, since)
 	return c.sendAdminRequest(task, &adminRequest{position: from, ID: getFenceID(token), Method: method, Body: body}, timeout)
@@ -93,7 +86,7 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 	}
 	c.loop.Reply(call.caller, call.reply)
 	lifetime := adminReplyLifetime
-	if request.isFenced() && needsRetry(err) {
+	if request.isFenced() && errors.Is(err, ErrUnavailable) {
 		lifetime = 0 // The retry has the same ID.
 	} else if request.isFenced() {
 		lifetime = fencedReplyLifetime

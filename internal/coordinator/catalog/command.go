@@ -23,12 +23,10 @@ var (
 	ErrConflict = errors.New("conflict with the catalog's state")
 	// ErrAlreadyCompacted means that an earlier compaction covers the revision.
 	ErrAlreadyCompacted = errors.New("revision is already compacted")
-	// ErrSuperseded means that another admin call has taken effect since the catalog version of this one.
-	ErrSuperseded = errors.New("superseded by another admin call")
 )
 
 // errorKinds gives each error its code in messages and on disk: the index. Only append to it.
-var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted, ErrSuperseded}
+var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted}
 
 // commandError is an error of one of the errorKinds with a specific message.
 type commandError struct {

@@ -20,15 +20,11 @@ const (
 // ErrUnavailable, which takes up to 10 seconds, the local View then includes the state that the
 // command produced or that refused it.
 func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) {
-	return c.executeWithTimeout(task, command, executeTimeout)
-}
-
-func (c *Client) executeWithTimeout(task *eventloop.Task, command Command, timeout time.Duration) (Result, error) {
 	name, body, err := encodeCommand(command)
 	if err != nil {
 		return Result{}, err
 	}
-	deadline := c.loop.GetTime() + timeout
+	deadline := c.loop.GetTime() + executeTimeout
 	for c.view.GetState().Version == 0 {
 		if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
 			return Result{}, ErrUnavailable

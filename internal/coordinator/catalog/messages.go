@@ -130,8 +130,6 @@ type proposal struct {
 	Since uint64
 	Name  string
 	Body  []byte
-	// IsAdminCall marks a proposal of a fenced admin call, from codec.Version5 on.
-	IsAdminCall bool
 }
 
 // Code implements codec.Coder.
@@ -140,9 +138,6 @@ func (m *proposal) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Since)
 	c.CodeString(&m.Name)
 	c.CodeBytes(&m.Body)
-	if c.RequireVersion(codec.Version5, m.IsAdminCall) {
-		c.CodeBool(&m.IsAdminCall)
-	}
 }
 
 // executeRequest asks the catalog leader to commit a command.

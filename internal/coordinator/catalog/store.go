@@ -18,12 +18,11 @@ const formatVersion = 1
 
 // The first byte of each database key.
 const (
-	prefixRecord        = 'r' // followed by record.Key
-	prefixReceipt       = 'q' // followed by the big-endian log index
-	prefixProcess       = 'p' // followed by the big-endian node ID
-	prefixTimeline      = 't'
-	prefixEvicted       = 'e'
-	prefixLastAdminCall = 'a'
+	prefixRecord   = 'r' // followed by record.Key
+	prefixReceipt  = 'q' // followed by the big-endian log index
+	prefixProcess  = 'p' // followed by the big-endian node ID
+	prefixTimeline = 't'
+	prefixEvicted  = 'e'
 )
 
 // maxReceiptCount bounds the outcomes that are kept to answer repeated proposals.
@@ -93,8 +92,6 @@ type store struct {
 	// evicted is the newest receipt that was dropped. Its version is below state.Version, and a
 	// proposal that began at or before that version may already have been applied.
 	evicted receipt
-	// lastAdminCall has the ID of the last admin proposal that took effect, and the catalog version that it created.
-	lastAdminCall receipt
 	// loadedProcesses holds the process records that loadStore found. Entries do not update it.
 	loadedProcesses map[domain.NodeID]Process
 }
@@ -137,8 +134,6 @@ func loadStore(db engine.Reader) (*store, []record, error) {
 			err = decodeVersioned(value, &s.timeline)
 		case prefixEvicted:
 			err = decodeVersioned(value, &s.evicted)
-		case prefixLastAdminCall:
-			err = decodeVersioned(value, &s.lastAdminCall)
 		default:
 			err = markUnsupported(fmt.Errorf("unknown catalog key %q", key))
 		}
@@ -163,20 +158,14 @@ func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*app
 	}
 	entry := &appliedEntry{id: request.ID}
 	hasID := request.ID != domain.RequestID{}
-	isTooOld := hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version
 	if _, isFinished := s.outcomes[getFenceID(request.ID.Session)]; isFinished && request.ID.Number != 0 {
 		entry.outcome = newErrorOutcome(newError(ErrConflict, "%s belongs to the finished admin call %x", request.Name, request.ID.Session))
-	} else if !isFinished && !isTooOld && s.isSuperseded(&request) {
-		entry.outcome = newErrorOutcome(newError(ErrSuperseded, "another admin command has taken effect since this one began at catalog version %d; repeat it", request.Since))
 	} else if previous, isRepeated := s.outcomes[request.ID]; isRepeated {
 		entry.outcome = previous
-	} else if isTooOld {
+	} else if hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version {
 		entry.outcome = newErrorOutcome(newError(ErrUnavailable, "%s began at catalog version %d, which is too old; retry it", request.Name, request.Since))
 	} else {
 		s.applyCommand(batch, command, entry)
-		if request.IsAdminCall && command != emptyCommand {
-			s.supersedeEarlierCalls(batch, index, entry)
-		}
 		if hasID {
 			s.addReceipt(batch, index, entry)
 		}

@@ -30,8 +30,6 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 	}
 	if errors.Is(err, catalog.ErrUnavailable) {
 		err = admin.MarkRetryable(err)
-	} else if errors.Is(err, catalog.ErrSuperseded) {
-		err = admin.ErrSuperseded
 	}
 	task.RunInBackground(func() { payload = admin.EncodeResponse(body, err) })
 	return payload

@@ -48,8 +48,8 @@ func TestLateCopyDoesNotRevertALaterCommand(t *testing.T) {
 func TestLateCopyOfACallWithoutEffectChangesNothing(t *testing.T) {
 	c := startCluster(t, 1, 4)
 	sendCancel := c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
-	require.NoError(t, sendCancel(nil))
 	sendRemoval := c.prepareCall(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})
+	require.NoError(t, sendCancel(nil))
 	require.ErrorContains(t, sendRemoval(nil), "does not exist")
 	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
 	c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{})
@@ -92,17 +92,28 @@ func deliverAbandonedCalls(t *testing.T, version codec.Version) error {
 	if isDraining := state.FindNode(firstStorageID).IsDraining; isDraining || state.Settings.MinRetention != time.Hour {
 		return fmt.Errorf("MinRetention is %v and IsDraining is %t", state.Settings.MinRetention, isDraining)
 	}
-	require.ErrorIs(t, settingsErr, admin.ErrSuperseded)
-	require.ErrorIs(t, drainErr, admin.ErrSuperseded)
+	require.Error(t, settingsErr)
+	require.Error(t, drainErr)
 	return nil
 }
 
-func TestAbandonedCallDoesNotRevertALaterCall(t *testing.T) {
-	require.NoError(t, deliverAbandonedCalls(t, codec.Version5))
+func TestKnownIssueAbandonedCallRevertsALaterCall(t *testing.T) {
+	for _, version := range []codec.Version{codec.Version4, codec.Version5} {
+		t.Run(fmt.Sprintf("format %d", version), func(t *testing.T) {
+			knownissue.ExpectFailure(t, deliverAbandonedCalls(t, version), "MinRetention is 1s and IsDraining is true")
+		})
+	}
 }
 
-func TestKnownIssueAbandonedCallTakesEffectInFormat4(t *testing.T) {
-	knownissue.ExpectFailure(t, deliverAbandonedCalls(t, codec.Version4), "MinRetention is 1s and IsDraining is true")
+// A call that needs a repetition after each other call never finishes beside a loop of commands.
+func TestCallNeedsNoRepetitionAfterUnrelatedCalls(t *testing.T) {
+	c := startCluster(t, 1, 4)
+	sendSettings := c.prepareCall(admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)})
+	require.ErrorContains(t, c.prepareCall(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})(nil), "does not exist")
+	require.NoError(t, c.prepareCall(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})(nil))
+	require.NoError(t, sendSettings(nil))
+	c.RunFor(time.Second)
+	require.Equal(t, time.Hour, c.nodes[gatewayID].View.GetState().Settings.MinRetention)
 }
 
 func TestRetryGetsTheFirstReply(t *testing.T) {
