@@ -20,6 +20,9 @@ const maxPutCount = 128
 // allowsLowerRevisions is set, etcd's revision must already be above every revision that clients of
 // the backup's cluster can have seen. It changes nothing before it has checked the whole file.
 func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bool, reporter Reporter) (Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e.startUncheckedMonitor(ctx)
 	response, err := e.getRange(ctx, firstKey, clientv3.WithFromKey(), clientv3.WithLimit(1), clientv3.WithKeysOnly())
 	if err != nil {
 		return Result{}, err

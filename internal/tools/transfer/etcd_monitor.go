@@ -105,13 +105,18 @@ func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 	if _, err := callEtcd(ctx, e.client.AlarmList); err != nil {
 		return nil, fmt.Errorf("list the alarms: %w", err)
 	}
+	return e.startUncheckedMonitor(ctx), nil
+}
+
+// startUncheckedMonitor is startMonitor, except that all endpoints stay selected if etcd refuses the probe's call.
+func (e *Etcd) startUncheckedMonitor(ctx context.Context) *etcdMonitor {
 	now := time.Now()
 	m := &etcdMonitor{
 		givenEndpoints: e.client.Endpoints(), startTime: now, availability: etcdAvailability{writableTime: now, probeTime: now}, failureTimes: map[int]time.Time{},
 		selectedEndpoints: e.client.Endpoints(), setEndpoints: e.client.SetEndpoints,
 	}
 	m.startProbes(ctx, e, m.givenEndpoints)
-	return m, nil
+	return m
 }
 
 // startProbes connects to each of endpoints with the TLS configuration of source.
