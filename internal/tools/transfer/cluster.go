@@ -45,6 +45,8 @@ type Cluster struct {
 	timeout   time.Duration
 	// client uses the etcd API of the same gateways.
 	client *Etcd
+	// undoFormat follows an activation after Connect.
+	undoFormat *undoFormat
 }
 
 // Connect reads the cluster's metadata through gateways, retrying for timeout.
@@ -52,7 +54,7 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 	etcdClient, connection := clientv3.NewCtxClient(ctx), gateways.GetEtcdConnection()
 	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
 	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
-	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
+	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}, undoFormat: &undoFormat{}}
 	var reply ingest.Reply
 	connectContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -24,12 +24,16 @@ func newLastChangeCompare(key string, limit domain.Revision) clientv3.Cmp {
 // zero for an absent key. The shard evaluates the condition, so after any change of the key, no delayed copy of the
 // request can apply.
 func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, modRevision, readRevision domain.Revision) (*clientv3.TxnResponse, error) {
+	version, err := c.readUndoFormatVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
 	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(object.Key), "=", int64(modRevision))}
 	commit := func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return c.client.client.Txn(ctx).If(conditions...).Then(clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))).Commit()
 	}
 	// A mod revision of zero recurs after each deletion. Gateways also exempt this condition from their size limit.
-	if c.state.GetFormatVersion() >= codec.Version5 {
+	if version >= codec.Version5 {
 		conditions[0] = newLastChangeCompare(object.Key, readRevision+1)
 		return callEtcd(ctx, commit)
 	}
@@ -44,7 +48,7 @@ func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, l
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nIn format version %d, a creation without a reply may still apply, even after a later deletion. "+
-			"First restart each gateway that does not answer", err, c.state.GetFormatVersion())
+			"First restart each gateway that does not answer", err, version)
 	}
 	return response, nil
 }

@@ -23,8 +23,8 @@ type undoFence struct {
 // fenceKey makes the owner of key refuse each putIfUnchanged whose read preceded the command. If isReadValid is false,
 // one may have applied since the caller read key. Before codec.Version5 it does nothing.
 func (f *undoFence) fenceKey(ctx context.Context, cluster *Cluster, key string, readRevision domain.Revision) (isReadValid bool, err error) {
-	if cluster.state.GetFormatVersion() < codec.Version5 {
-		return true, nil
+	if version, err := cluster.readUndoFormatVersion(ctx); err != nil || version < codec.Version5 {
+		return err == nil, err
 	}
 	floor := domain.Revision(cmp.Or(f.revision.Load(), math.MaxInt64))
 	response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
