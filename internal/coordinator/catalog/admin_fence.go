@@ -20,15 +20,19 @@ func getFenceID(token uint64) domain.RequestID { return domain.RequestID{Session
 
 func (m *adminRequest) isFenced() bool { return m.ID == getFenceID(m.ID.Session) }
 
-// finishAdminCall changes no state. Its outcome is the reply of a fenced call.
+// finishAdminCall applies Commands atomically. Its outcome is the reply of a fenced call.
 type finishAdminCall struct {
 	_            struct{} `since:"5"`
 	Reply        []byte
 	ErrorKind    uint8
 	ErrorMessage []byte
+	Commands     []encodedCommand `json:",omitempty"`
 }
 
 func (c finishAdminCall) apply(t *transaction) error {
+	if err := t.applyEncodedCommands(c.Commands); err != nil {
+		return err
+	}
 	t.adminReply = string(c.Reply)
 	return (&outcome{ErrorKind: c.ErrorKind, ErrorMessage: string(c.ErrorMessage)}).getError()
 }

@@ -51,9 +51,10 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 		}
 	}
 	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]domain.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
-	_, err := c.Catalog.Execute(task, command)
+	goal := admin.Goal{AddedShard: command.FirstID}
+	err := c.Catalog.ExecuteWithReply(task, goal, command)
 	c.groups.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
-	return admin.Goal{AddedShard: command.FirstID}, err
+	return goal, err
 }
 
 // removeShard takes the shard out of every rule and marks it as draining.

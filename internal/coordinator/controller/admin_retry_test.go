@@ -17,10 +17,18 @@ import (
 
 // prepareCall returns a function that delivers a copy of one call, as admin.Client sends it.
 func (c *testCluster) prepareCall(method string, request any) func(reply any) error {
+	return c.prepareDelivery(c.encodeCall(method, request))
+}
+
+func (c *testCluster) encodeCall(method string, request any) []byte {
 	var progress admin.Progress
 	require.NoError(c.t, c.callAdmin(admin.MethodProgress, admin.Goal{}, &progress))
 	payload, err := admin.EncodeCall(admin.CallID{Token: c.Random.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, method, request)
 	require.NoError(c.t, err)
+	return payload
+}
+
+func (c *testCluster) prepareDelivery(payload []byte) func(reply any) error {
 	return func(reply any) (err error) {
 		c.runTask(func(task *eventloop.Task) {
 			err = admin.DecodeResponse(controller.ForwardAdminCall(task, c.nodes[gatewayID].Catalog, payload), reply)

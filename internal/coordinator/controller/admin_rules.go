@@ -48,24 +48,28 @@ func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.Placemen
 	return slices.DeleteFunc(slices.Clone(state.Rules), func(rule cluster.PlacementRule) bool { return span.ContainsSpan(rule.GetSpan()) })
 }
 
-// replaceRules makes rules the only ones inside span, which target names.
-func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule) (admin.Goal, error) {
+// replaceRules makes rules the only ones inside span, which target names. The goal ends with warnings.
+func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule, warnings ...string) (admin.Goal, error) {
 	var goal admin.Goal
 	// A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
 	if target.IsResource() && c.keys.isKnownEmpty(task, span) {
 		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
 	}
-	previousRules := c.View.GetState().Rules
-	if err := c.executeCommands(task, catalog.ReplaceRules{Span: span, Rules: rules}); err != nil {
+	c.planLock.acquire(task)
+	defer c.planLock.release()
+	previous, command := c.View.GetState(), catalog.ReplaceRules{Span: span, Rules: rules}
+	// The goal comes from this state, since the view lacks rules if a receipt answers command after a cancellation.
+	state, _, err := catalog.ApplyCommand(previous, command)
+	if err != nil {
 		return admin.Goal{}, err
 	}
-	state := c.View.GetState()
-	wereGeneral := state.ListGeneralShards(previousRules)
+	wereGeneral := state.ListGeneralShards(previous.Rules)
 	if released := slices.DeleteFunc(state.ListGeneralShards(state.Rules), func(id domain.ShardID) bool { return slices.Contains(wereGeneral, id) }); len(released) > 0 {
 		goal.Warnings = append(goal.Warnings, fmt.Sprintf("shards %v are no longer reserved, so the balancer may move other keys to them", released))
 	}
 	goal.Rules = slices.DeleteFunc(describeRules(state), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
-	return goal, nil
+	goal.Warnings = append(goal.Warnings, warnings...)
+	return goal, c.Catalog.ExecuteWithReply(task, goal, command)
 }
 
 func (c *adminController) listRules(*eventloop.Task, struct{}) ([]admin.Rule, error) {
@@ -102,13 +106,19 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 			return nil, err
 		}
 	}
-	for _, rule := range describeRules(c.View.GetState()) {
+	c.planLock.acquire(task)
+	defer c.planLock.release()
+	state, command := c.View.GetState(), catalog.ReplaceRules{Span: span}
+	if _, _, err = catalog.ApplyCommand(state, command); err != nil {
+		return nil, err
+	}
+	for _, rule := range describeRules(state) {
 		if rule.Overlaps(span) {
 			rule.Span = rule.Intersect(span)
 			cleared = append(cleared, rule)
 		}
 	}
-	return cleared, c.executeCommands(task, catalog.ReplaceRules{Span: span})
+	return cleared, c.Catalog.ExecuteWithReply(task, cleared, command)
 }
 
 func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelRequest) (admin.CancelReply, error) {
@@ -162,12 +172,8 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 			}
 		}
 	}
-	for _, command := range commands {
-		if _, err := c.Catalog.Execute(task, command); err != nil {
-			return reply, err
-		}
-	}
-	for _, move := range c.View.GetState().Moves {
+	// The aborts precede commands, because reply depends on their outcomes. planLock keeps the moves from restarting.
+	for _, move := range state.Moves {
 		if move.Phase != cluster.MoveCopying || !isAffected(move) {
 			continue
 		}
@@ -178,5 +184,5 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("move %d of %v to shard %d", move.ID, move.Span, move.Destination))
 		}
 	}
-	return reply, nil
+	return reply, c.Catalog.ExecuteWithReply(task, reply, commands...)
 }

@@ -47,11 +47,11 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 		}
 		rules = append(rules, rule)
 	}
-	goal, err := c.replaceRules(task, request.Target, span, rules)
+	var warnings []string
 	if len(rules) > len(shards) {
-		goal.Warnings = append(goal.Warnings, fmt.Sprintf("%d parts share %d available shards; `kshard shard add` creates more", len(rules), len(shards)))
+		warnings = append(warnings, fmt.Sprintf("%d parts share %d available shards; `kshard shard add` creates more", len(rules), len(shards)))
 	}
-	return goal, err
+	return c.replaceRules(task, request.Target, span, rules, warnings...)
 }
 
 // findParentRule returns the shards to which the operator has confined all of span, by reservations or by pins

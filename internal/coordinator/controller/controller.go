@@ -42,6 +42,7 @@ type Catalog interface {
 	AddLeadershipListener(listener func(isLeader bool))
 	SetAdminHandler(handler catalog.AdminHandler)
 	Execute(task *eventloop.Task, command catalog.Command) (catalog.Result, error)
+	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalog.Command) error
 	GetContact(node domain.NodeID) catalog.Contact
 	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalog.NodeVersion
 	FindRevision(age time.Duration) domain.Revision
