@@ -16,14 +16,28 @@ type overrideProposer struct {
 }
 
 type coordinatorPresence struct {
-	// ownerNodes are the coordinator's presumed storage witnesses when it was last reachable: those of this node,
-	// or all storage nodes if it had not answered this process.
+	// ownerNodes are the coordinator's presumed storage witnesses when it was last reachable: those of this node.
 	ownerNodes []domain.NodeID
-	// list is the result of selectOverrideList when the coordinator was last reachable, or was last given an override.
+	// hasAnswered is false if the coordinator had not answered this process, so that ownerNodes may be later than its own list.
+	hasAnswered bool
+	// overrideNodes are those of the last override before hasOverride became true.
+	overrideNodes []domain.NodeID
+	// list is the result of selectList when the coordinator was last reachable, or was last given an override.
 	list     storageWitnessList
 	lastTime time.Duration
 	// hasOverride is true if this node has proposed one since lastTime.
 	hasOverride bool
+}
+
+// selectList calls selectOverrideList with p.ownerNodes. Unless p.hasAnswered, it tries less exact presumptions while the list
+// lacks a third domain. All storage nodes come last, since one that failed before the owner can block its read quorum.
+func (p *coordinatorPresence) selectList(answering storageWitnessList, witnesses Witnesses) (list storageWitnessList, isUsable bool) {
+	for _, nodes := range [][]domain.NodeID{p.ownerNodes, p.overrideNodes, witnesses.StorageNodes} {
+		if list, isUsable = selectOverrideList(answering, nodes, witnesses); p.hasAnswered || len(list.Domains) >= cluster.MinRedundantCount {
+			break
+		}
+	}
+	return list, isUsable
 }
 
 // updateOverrides runs on a verified coordinator whose own record has the current list.
@@ -32,20 +46,20 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 	witnesses, now := h.witnessView.getWitnesses(), h.loop.GetTime()
 	isReachable := func(node domain.NodeID) bool { return node == h.loop.ID || !h.loop.GetPath(node).IsSilent() }
 	for _, owner := range witnesses.Coordinators {
-		presence, isKnown := p.presenceByNode[owner]
-		if !isKnown || isReachable(owner) {
-			presence = coordinatorPresence{ownerNodes: witnesses.StorageNodes, lastTime: now}
-			if h.witnessSelector.hasAnsweredWithin(owner, witnessSilenceTimeout) {
-				presence.ownerNodes = list.listNodes()
-			}
-			presence.list, _ = selectOverrideList(list, presence.ownerNodes, witnesses)
-		}
-		next, isUsable := selectOverrideList(list, presence.ownerNodes, witnesses)
 		disk := witnesses.findDisk(owner)
 		overrides, last := h.witness.listOverrides(disk), witnessOverride{IsFinal: true}
 		if len(overrides) > 0 {
 			last = overrides[len(overrides)-1]
 		}
+		presence, isKnown := p.presenceByNode[owner]
+		if !isKnown || isReachable(owner) {
+			presence = coordinatorPresence{ownerNodes: list.listNodes(), overrideNodes: last.List.listNodes(), lastTime: now}
+			presence.hasAnswered = h.witnessSelector.hasAnsweredWithin(owner, witnessSilenceTimeout)
+			presence.list, _ = presence.selectList(list, witnesses)
+		} else if !presence.hasOverride {
+			presence.overrideNodes = last.List.listNodes()
+		}
+		next, isUsable := presence.selectList(list, witnesses)
 		// The owner's list is unknown. It may have missed a change that preceded its absence or the start of this process.
 		isOutdated := !presence.list.isEqual(next) || !presence.hasOverride && now-presence.lastTime >= witnessSilenceTimeout
 		switch {

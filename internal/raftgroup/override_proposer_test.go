@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +71,30 @@ func TestOverrideAfterARemovalKeepsTheReadQuorumOfAReturningZone(t *testing.T) {
 		c.RunFor(witnessProbeInterval) // A remaining leader steps down.
 		c.restartNodes(c.owner, c.added[2])
 		require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}), "isProposerRestarted=%v", isProposerRestarted)
+	}
+}
+
+// Node 6 fails long before the owner and node 9 of its zone, and stays down. The proposers restart before or after their first override.
+func TestRestartedProposerOmitsANodeThatFailedBeforeTheOwner(t *testing.T) {
+	for _, restartDelay := range []time.Duration{witnessSilenceTimeout / 4, 2 * witnessSilenceTimeout} {
+		t.Run(restartDelay.String(), func(t *testing.T) {
+			c := startOverrideTest(t)
+			c.witnesses.StorageNodes = []domain.NodeID{6, 7, 8, 9}
+			c.witnesses.ZonesByNode = map[domain.NodeID]string{6: "c", 7: "a", 8: "b", 9: "c"}
+			c.waitForSilence()
+			crashNodes(c.former...)
+			c.RunFor(2 * witnessSilenceTimeout)
+			crashNodes(c.owner, c.added[2])
+			c.owner.bootRecord = nil
+			c.RunFor(restartDelay)
+			c.restartNodes(c.nodes[:2]...)
+			c.waitForSilence()
+			c.RunFor(2 * witnessSilenceTimeout)
+			crashNodes(c.nodes[1], c.added[1])
+			c.RunFor(witnessProbeInterval) // A remaining leader steps down.
+			c.restartNodes(c.owner, c.added[2])
+			require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}))
+		})
 	}
 }
 

@@ -14,3 +14,4 @@
 - **Limit, by reasoning:** as before, there is no override while only one of several domains answers.
 - **Test:** `override_proposer_test.go` in `internal/raftgroup`. `TestOverrideReplacesAListWithoutRunningQuorum` fails without the fix. Its first version did not, because it did not wait for the former leader to step down.
   `TestOverrideListHasQuorumsInAllSmallClusters` checks all clusters of five answering, silent or removed nodes in up to four zones, and fails with the former rule.
+- **Later:** the presumption of all storage nodes caused [N387](N387-restarted-proposer-adds-dead-witness.md), whose fix makes it the last fallback.
