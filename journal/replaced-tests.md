@@ -113,3 +113,22 @@ A model reviewer read the changes up to d068b02. None needed restoring.
 | `TestLongRangeDeletionsOnSeveralShardsStarveNoList`, `TestPendingOverrideIsPartOfEachWriteQuorum`, `TestStatusDoesNotTakeADistantFollowerForALaggingOne`, `writePartialBackup`, `startProxy` | Extracted helpers, with the same inputs and checks. |
 | `startIncompletePuts`, `testStore.runWriter`, `splitType`, `check-record.py`, `repeated-plan-keeps-old-floor.py` | Setup or additions only. Only golden files of format 5 changed. |
 | `TestLateCopyOfACallWithoutEffectChangesNothing` | Its second call begins after the first, which would now supersede it. The checks are the same. |
+
+## Changes since d068b02
+
+A model reviewer read the changes up to 14316ed. None needed restoring.
+
+### Weaker than before
+
+| Check | What it newly accepts | Why it stays |
+|---|---|---|
+| `TestAbandonedCallDoesNotRevertALaterCall`, now `TestKnownIssueAbandonedCallRevertsALaterCall` | An interrupted admin command that reverts a later one in format 5 too. A fix may refuse it with any error. | The fence was undone, because it [starved a recovery](bugs/N381-refused-command-starves-recovery.md). The expected failure has the same steps and demands the same state, and the README lists the bug. |
+| `TestIdleCallOfAProxyGetsHeartbeats` (removed) | A gateway that sends a proxy no heartbeats. | They were [undone](bugs/N361-nginx-timeout-stops-healthy-shards.md). `TestNginxEndsAWatchOnAHungServer` remains the expected failure. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `TestLateCopyOfACallWithoutEffectChangesNothing` | It has its order from before 3a249cd again. |
+| `prepareCall`, `absentKeyServer.newCluster` | Setup only, with the same inputs and checks. |
+| `shard-outage-starves-other-replays` | Stricter: its time limit is 50 s instead of 60 s. |
