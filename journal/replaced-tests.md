@@ -116,7 +116,7 @@ A model reviewer read the changes up to d068b02. None needed restoring.
 
 ## Changes since d068b02
 
-A model reviewer read the changes up to 14316ed. None needed restoring.
+A model reviewer read the changes up to 4fe85d0. None needed restoring.
 
 ### Weaker than before
 
