@@ -1,4 +1,4 @@
-# N251: `shard remove` printed `done` when its shard was recovered
+# N251 and N222: `shard remove` printed `done` when its shard was recovered
 
 **Found by** [a model tester of upgrades and backups](../testers/upgrade-and-backup.md), as a lead, which a model tester of the operator's procedures confirmed as N222. **State:** fixed.
 

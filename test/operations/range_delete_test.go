@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -91,6 +92,8 @@ func TestRangeDeletion(t *testing.T) {
 		}
 		commitRevision := readLoggedPreviousRevision(t, nodes[0], 4)
 		require.IsIncreasing(t, []int64{before.Header.Revision, commitRevision, firstDeleteRevision, lastDeleteRevision, deletion.Header.Revision})
+		_, err = client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(firstDeleteRevision))
+		knownissue.ExpectFailure(t, err, rpctypes.ErrCompacted.Error())
 		// The revision of the reply is that of the last shard's finish.
 		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
 			response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision))
