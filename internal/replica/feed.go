@@ -26,8 +26,7 @@ type feed struct {
 	// subscriber sent the last Subscribe. Updates take its path.
 	subscriber eventloop.Caller
 	span       keyspace.Span
-	// scope is the feed's entry in feedsByScope.
-	scope string
+	indexEntry *keyspace.SpanEntry[*feed]
 	// through is the revision up to which updates have been sent or skipped.
 	through domain.Revision
 	// The gateway has been sent all events above start, and holds the values at or above cachedFrom, if that is positive.
@@ -59,7 +58,6 @@ func (f *feed) addEvent(event domain.Event) {
 type feedEnvironment struct {
 	loop     *eventloop.Loop
 	group    *raftgroup.Group
-	layout   keyspace.Layout
 	closed   *domain.Revision
 	hasFeeds *atomic.Bool
 }
@@ -70,9 +68,7 @@ type feedSet struct {
 	feeds map[feedKey]*feed
 	// orderedFeeds holds the same feeds in a deterministic order.
 	orderedFeeds []*feed
-	// feedsByScope indexes each feed by the narrowest of key, namespace, type and "" that
-	// contains its span.
-	feedsByScope map[string][]*feed
+	feedIndex    keyspace.SpanIndex[*feed]
 	pendingFeeds []*feed
 	// demandingFeeds holds the feeds that have a demand or are continuous.
 	demandingFeeds []*feed
@@ -97,15 +93,8 @@ func (s *feedSet) needsEveryRound() bool {
 
 func (s *feedSet) addFeed(subscriber eventloop.Caller, key feedKey, span keyspace.Span) *feed {
 	f := &feed{feedKey: key, subscriber: subscriber, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
-	if scope := s.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
-		f.scope = span.Start
-	} else if scope.Namespace != "" {
-		f.scope = scope.Namespace
-	} else {
-		f.scope = scope.Type
-	}
 	s.feeds[key], s.orderedFeeds = f, append(s.orderedFeeds, f)
-	s.feedsByScope[f.scope] = append(s.feedsByScope[f.scope], f)
+	f.indexEntry = s.feedIndex.Insert(span, f)
 	s.hasFeeds.Store(true)
 	return f
 }
@@ -120,11 +109,7 @@ func (s *feedSet) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsub
 func (s *feedSet) removeFeed(f *feed) {
 	f.isEnded, f.events, f.demand, f.isContinuous = true, nil, 0, false
 	delete(s.feeds, f.feedKey)
-	if remaining := slices.DeleteFunc(s.feedsByScope[f.scope], func(other *feed) bool { return other == f }); len(remaining) > 0 {
-		s.feedsByScope[f.scope] = remaining
-	} else {
-		delete(s.feedsByScope, f.scope)
-	}
+	s.feedIndex.Remove(f.indexEntry)
 	s.hasFeeds.Store(len(s.feeds) > 0)
 }
 
@@ -152,17 +137,9 @@ func (s *feedSet) sendUpdate(f *feed, through domain.Revision) {
 
 // visitFeeds calls visit for each feed whose span contains key.
 func (s *feedSet) visitFeeds(key string, visit func(*feed)) {
-	scope := s.layout.ParseScope(key)
-	scopes := [...]string{key, scope.Namespace, scope.Type, ""}
-	for index, name := range scopes {
-		if slices.Contains(scopes[:index], name) {
-			continue
-		}
-		for _, f := range s.feedsByScope[name] {
-			if f.span.ContainsKey(key) {
-				visit(f)
-			}
-		}
+	var buffer [16]*feed
+	for _, f := range s.feedIndex.AppendMatches(buffer[:0], key) {
+		visit(f)
 	}
 }
 

@@ -52,8 +52,8 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
-	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, layout: r.layout, closed: &r.closed, hasFeeds: &r.applier.hasFeeds}
-	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
+	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, closed: &r.closed, hasFeeds: &r.applier.hasFeeds}
+	r.feeds = map[feedKey]*feed{}
 	group.SetProgressListener(r.handleProgress)
 	return r, nil
 }

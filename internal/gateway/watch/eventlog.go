@@ -36,6 +36,8 @@ type eventLog struct {
 	after, through domain.Revision
 	// events is shared with responses, so an element is never overwritten.
 	events []*etcdwire.Event
+	// puts and deletes divide events by type, so that a watcher does not visit those that its filter discards.
+	puts, deletes []*etcdwire.Event
 	// offsets[i] is the value of endOffset before events[i] was appended.
 	offsets []int64
 	// endOffset is the total size of all events ever appended.
@@ -44,6 +46,11 @@ type eventLog struct {
 
 func (l *eventLog) appendEvent(event sizedEvent) {
 	l.events = append(l.events, event.event)
+	if event.event.Current.IsLive() {
+		l.puts = append(l.puts, event.event)
+	} else {
+		l.deletes = append(l.deletes, event.event)
+	}
 	l.offsets = append(l.offsets, l.endOffset)
 	l.endOffset += event.size
 }
@@ -66,7 +73,12 @@ func (l *eventLog) getRevision(index int) domain.Revision { return l.events[inde
 
 // findIndexAfter returns the index of the first event above revision, or the number of events.
 func (l *eventLog) findIndexAfter(revision domain.Revision) int {
-	return sort.Search(len(l.events), func(index int) bool { return l.getRevision(index) > revision })
+	return countEventsThrough(l.events, revision)
+}
+
+// countEventsThrough returns the number of events, which are in revision order, at or below revision.
+func countEventsThrough(events []*etcdwire.Event, revision domain.Revision) int {
+	return sort.Search(len(events), func(index int) bool { return events[index].Current.ModRevision > revision })
 }
 
 // findIndexAtOffset returns the first index at or above offset that does not split a revision.
@@ -90,7 +102,9 @@ func (l *eventLog) trimToOffset(offset int64) int64 {
 	}
 	size := l.getOffset(index) - l.offsets[0]
 	l.after = l.getRevision(index - 1)
-	l.events = append([]*etcdwire.Event(nil), l.events[index:]...)
+	for _, events := range [...]*[]*etcdwire.Event{&l.events, &l.puts, &l.deletes} {
+		*events = append([]*etcdwire.Event(nil), (*events)[countEventsThrough(*events, l.after):]...)
+	}
 	l.offsets = append([]int64(nil), l.offsets[index:]...)
 	return size
 }

@@ -35,8 +35,8 @@ const (
 type feed struct {
 	hub         *Hub
 	route       keyspace.Route
-	indexEntry  *spanEntry[*feed]
-	sourceIndex spanIndex[*source]
+	indexEntry  *keyspace.SpanEntry[*feed]
+	sourceIndex keyspace.SpanIndex[*source]
 	// sources are the entries of sourceIndex, in no particular order.
 	sources []*source
 	// fullSourceCount is the number of sources that need all of route.
@@ -91,7 +91,7 @@ type feed struct {
 func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
 	var widest *feed
 	var buffer [4]*feed
-	for _, f := range h.feedIndex.appendMatches(buffer[:0], route.Start) {
+	for _, f := range h.feedIndex.AppendMatches(buffer[:0], route.Start) {
 		isCovering := f.route.Shard == route.Shard && f.route.ContainsSpan(route.Span)
 		if isCovering && (widest == nil || f.route.ContainsSpan(widest.route.Span)) {
 			widest = f
@@ -105,7 +105,7 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 	f := h.findWidestFeed(route)
 	if f == nil {
 		f = &feed{hub: h, route: h.selectFeedRoute(route), values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
-		f.indexEntry, f.isWidened = h.feedIndex.insert(f.route.Span, f), f.route != route
+		f.indexEntry, f.isWidened = h.feedIndex.Insert(f.route.Span, f), f.route != route
 		h.feeds = append(h.feeds, f)
 		f.subscribe()
 	}
@@ -114,7 +114,7 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 
 // selectFeedRoute returns the route of a new feed that covers route.
 func (h *Hub) selectFeedRoute(route keyspace.Route) keyspace.Route {
-	if h.feedIndex.countOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
+	if h.feedIndex.CountOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
 		return route
 	}
 	scope := h.state.GetLayout().FindSpanScope(route.Span)
@@ -143,7 +143,7 @@ func (f *feed) close() {
 	if !f.isClosed {
 		f.isClosed = true
 		f.unsubscribe()
-		f.hub.feedIndex.remove(f.indexEntry)
+		f.hub.feedIndex.Remove(f.indexEntry)
 		f.hub.statistics.CachedBytes -= f.values.size
 		f.values = valueCache{}
 	}
@@ -302,7 +302,7 @@ func (f *feed) publishEvents(events []domain.Event) {
 	matches := make([]*source, 0, guaranteedCopyCount)
 	for index := range events {
 		current := &events[index].Current
-		matches = f.sourceIndex.appendMatches(matches[:0], current.Key)
+		matches = f.sourceIndex.AppendMatches(matches[:0], current.Key)
 		if extraCount := len(matches) - guaranteedCopyCount; extraCount > 0 {
 			// A source can leave the feed only between revisions.
 			startsRevision := index == 0 || events[index-1].Current.ModRevision < current.ModRevision

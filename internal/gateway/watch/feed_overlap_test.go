@@ -27,7 +27,7 @@ func TestOverlappingWatchesShareFewFeeds(t *testing.T) {
 				c.create(Request{Span: keyspace.Span{Start: fmt.Sprintf(formats[0], index), End: fmt.Sprintf(formats[1], index)}})
 			}
 			m.RunFor(settleTime)
-			require.LessOrEqual(t, len(m.hub.feedIndex.appendMatches(nil, key)), 8)
+			require.LessOrEqual(t, len(m.hub.feedIndex.AppendMatches(nil, key)), 8)
 			m.commit(false, key)
 			m.RunFor(2 * replacementDelay)
 			lastFeedID := m.hub.lastFeedID

@@ -129,7 +129,7 @@ type Hub struct {
 	feeds             []*feed
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
-	feedIndex     spanIndex[*feed]
+	feedIndex     keyspace.SpanIndex[*feed]
 	lastFeedID    uint64
 	demands       *demandQueue
 	failoverTimer *eventloop.Timer
@@ -288,7 +288,7 @@ func (h *Hub) runMaintenance() {
 	for _, f := range h.feeds {
 		switch {
 		case f.isClosed:
-		case f.sourceIndex.isEmpty():
+		case f.sourceIndex.IsEmpty():
 			f.close()
 		case replacementCount < maxReplacementsPerRun && f.shouldBeReplaced(now):
 			f.close()

@@ -15,9 +15,11 @@ type source struct {
 	route keyspace.Route
 	// feed is nil while the topic is suspended. index is the position in feed.sources.
 	feed       *feed
-	indexEntry *spanEntry[*source]
+	indexEntry *keyspace.SpanEntry[*source]
 	index      int
-	isWaiting  bool
+	// isWaiting is true while the source is at waiterIndex of feed.waiters.
+	isWaiting   bool
+	waiterIndex int
 	// minEnd is the revision at or below which the source takes no events from feed.
 	minEnd domain.Revision
 
@@ -173,7 +175,7 @@ func (s *source) connect() {
 	f := h.openFeed(s.route)
 	// The data of a restore or an import has bypassed all feeds.
 	s.addGap(max(f.through, h.state.IngestRevision))
-	s.feed, s.index, s.indexEntry = f, len(f.sources), f.sourceIndex.insert(s.route.Span, s)
+	s.feed, s.index, s.indexEntry = f, len(f.sources), f.sourceIndex.Insert(s.route.Span, s)
 	f.sources = append(f.sources, s)
 	if s.route == f.route {
 		f.fullSourceCount++
@@ -185,14 +187,15 @@ func (s *source) disconnect() {
 	if f == nil {
 		return
 	}
-	f.sourceIndex.remove(s.indexEntry)
+	f.sourceIndex.Remove(s.indexEntry)
 	f.sources[len(f.sources)-1].index = s.index
 	f.sources = removeUnordered(f.sources, s.index)
 	if s.route == f.route {
 		f.fullSourceCount--
 	}
 	if s.isWaiting {
-		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *source) bool { return waiter == s })
+		f.waiters[len(f.waiters)-1].waiterIndex = s.waiterIndex
+		f.waiters = removeUnordered(f.waiters, s.waiterIndex)
 	}
 	s.minEnd = s.getEnd()
 	s.feed, s.indexEntry, s.isWaiting = nil, nil, false
@@ -201,7 +204,7 @@ func (s *source) disconnect() {
 // awaitUpdate makes the topic merge again after the feed's next update.
 func (s *source) awaitUpdate() {
 	if !s.isWaiting {
-		s.isWaiting = true
+		s.isWaiting, s.waiterIndex = true, len(s.feed.waiters)
 		s.feed.waiters = append(s.feed.waiters, s)
 	}
 }

@@ -201,18 +201,20 @@ func (w *watcher) sendEvents(start int) {
 	}
 }
 
-// filterEvents returns a new slice, so that an unread response retains only its own events.
+// filterEvents returns a new slice, so that an unread response retains only its own events. events must be one or
+// more whole, consecutive revisions of the topic's log.
 func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
-	if !w.SkipsPuts && !w.SkipsDeletes {
+	var selected []*etcdwire.Event
+	switch {
+	case !w.SkipsPuts && !w.SkipsDeletes:
 		return slices.Clone(events)
+	case !w.SkipsPuts:
+		selected = w.topic.log.puts
+	case !w.SkipsDeletes:
+		selected = w.topic.log.deletes
 	}
-	var remaining []*etcdwire.Event
-	for _, event := range events {
-		if isPut := event.Current.IsLive(); (isPut && !w.SkipsPuts) || (!isPut && !w.SkipsDeletes) {
-			remaining = append(remaining, event)
-		}
-	}
-	return remaining
+	first, last := events[0].Current.ModRevision, events[len(events)-1].Current.ModRevision
+	return slices.Clone(selected[countEventsThrough(selected, first-1):countEventsThrough(selected, last)])
 }
 
 // fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.

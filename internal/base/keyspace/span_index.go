@@ -1,24 +1,23 @@
-package watch
+package keyspace
 
 import (
 	"math/rand/v2"
 	"slices"
-
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// spanIndex finds the spans that contain a key, in time logarithmic in the number of spans for
+// SpanIndex finds the spans that contain a key, in time logarithmic in the number of spans for
 // each match. It is a hash table for spans of one key, and a treap ordered by span start for the
 // others. The zero value is empty.
-type spanIndex[T any] struct {
-	entriesByKey map[string][]*spanEntry[T]
-	root         *spanEntry[T]
+type SpanIndex[T any] struct {
+	entriesByKey map[string][]*SpanEntry[T]
+	root         *SpanEntry[T]
 	lastSerial   uint64
 	priorities   rand.PCG
 }
 
-type spanEntry[T any] struct {
-	span  keyspace.Span
+// SpanEntry is one span of a SpanIndex.
+type SpanEntry[T any] struct {
+	span  Span
 	value T
 	// serial orders entries with equal starts.
 	serial uint64
@@ -26,18 +25,19 @@ type spanEntry[T any] struct {
 	priority uint64
 	// maxEnd is the highest span end in the subtree. Empty means unbounded.
 	maxEnd      string
-	left, right *spanEntry[T]
+	left, right *SpanEntry[T]
 }
 
-func (x *spanIndex[T]) isEmpty() bool { return x.root == nil && len(x.entriesByKey) == 0 }
+// IsEmpty reports whether the index has no span.
+func (x *SpanIndex[T]) IsEmpty() bool { return x.root == nil && len(x.entriesByKey) == 0 }
 
-// insert adds a span and returns the handle for remove.
-func (x *spanIndex[T]) insert(span keyspace.Span, value T) *spanEntry[T] {
+// Insert adds a span and returns the handle for Remove.
+func (x *SpanIndex[T]) Insert(span Span, value T) *SpanEntry[T] {
 	x.lastSerial++
-	entry := &spanEntry[T]{span: span, value: value, serial: x.lastSerial, priority: x.priorities.Uint64(), maxEnd: span.End}
+	entry := &SpanEntry[T]{span: span, value: value, serial: x.lastSerial, priority: x.priorities.Uint64(), maxEnd: span.End}
 	if span.IsSingleKey() {
 		if x.entriesByKey == nil {
-			x.entriesByKey = map[string][]*spanEntry[T]{}
+			x.entriesByKey = map[string][]*SpanEntry[T]{}
 		}
 		x.entriesByKey[span.Start] = append(x.entriesByKey[span.Start], entry)
 		return entry
@@ -47,9 +47,10 @@ func (x *spanIndex[T]) insert(span keyspace.Span, value T) *spanEntry[T] {
 	return entry
 }
 
-func (x *spanIndex[T]) remove(entry *spanEntry[T]) {
+// Remove deletes entry from the index.
+func (x *SpanIndex[T]) Remove(entry *SpanEntry[T]) {
 	if key := entry.span.Start; entry.span.IsSingleKey() {
-		x.entriesByKey[key] = slices.DeleteFunc(x.entriesByKey[key], func(e *spanEntry[T]) bool { return e == entry })
+		x.entriesByKey[key] = slices.DeleteFunc(x.entriesByKey[key], func(e *SpanEntry[T]) bool { return e == entry })
 		if len(x.entriesByKey[key]) == 0 {
 			delete(x.entriesByKey, key)
 		}
@@ -59,15 +60,15 @@ func (x *spanIndex[T]) remove(entry *spanEntry[T]) {
 	x.root = lower.joinWith(upper)
 }
 
-// appendMatches appends the values of the spans that contain key, in a deterministic order.
-func (x *spanIndex[T]) appendMatches(matches []T, key string) []T {
+// AppendMatches appends the values of the spans that contain key, in a deterministic order.
+func (x *SpanIndex[T]) AppendMatches(matches []T, key string) []T {
 	for _, entry := range x.entriesByKey[key] {
 		matches = append(matches, entry.value)
 	}
 	return x.root.appendMatches(matches, key)
 }
 
-func (e *spanEntry[T]) appendMatches(matches []T, key string) []T {
+func (e *SpanEntry[T]) appendMatches(matches []T, key string) []T {
 	for ; e != nil && (e.maxEnd == "" || key < e.maxEnd); e = e.right {
 		matches = e.left.appendMatches(matches, key)
 		if key < e.span.Start {
@@ -80,12 +81,12 @@ func (e *spanEntry[T]) appendMatches(matches []T, key string) []T {
 	return matches
 }
 
-// countOverlaps returns the number of spans of several keys that overlap span, up to limit.
-func (x *spanIndex[T]) countOverlaps(span keyspace.Span, limit int) int {
+// CountOverlaps returns the number of spans of several keys that overlap span, up to limit.
+func (x *SpanIndex[T]) CountOverlaps(span Span, limit int) int {
 	return x.root.countOverlaps(span, limit)
 }
 
-func (e *spanEntry[T]) countOverlaps(span keyspace.Span, limit int) (count int) {
+func (e *SpanEntry[T]) countOverlaps(span Span, limit int) (count int) {
 	for ; e != nil && count < limit && (e.maxEnd == "" || span.Start < e.maxEnd); e = e.right {
 		count += e.left.countOverlaps(span, limit-count)
 		if count == limit || (span.End != "" && span.End <= e.span.Start) {
@@ -99,7 +100,7 @@ func (e *spanEntry[T]) countOverlaps(span keyspace.Span, limit int) (count int) 
 }
 
 // splitAround returns the subtrees of the entries before and after pivot, without pivot itself.
-func (e *spanEntry[T]) splitAround(pivot *spanEntry[T]) (lower, upper *spanEntry[T]) {
+func (e *SpanEntry[T]) splitAround(pivot *SpanEntry[T]) (lower, upper *SpanEntry[T]) {
 	switch {
 	case e == nil:
 		return nil, nil
@@ -115,7 +116,7 @@ func (e *spanEntry[T]) splitAround(pivot *spanEntry[T]) (lower, upper *spanEntry
 }
 
 // joinWith returns the union with upper, whose entries all follow those of e.
-func (e *spanEntry[T]) joinWith(upper *spanEntry[T]) *spanEntry[T] {
+func (e *SpanEntry[T]) joinWith(upper *SpanEntry[T]) *SpanEntry[T] {
 	switch {
 	case e == nil:
 		return upper
@@ -130,9 +131,9 @@ func (e *spanEntry[T]) joinWith(upper *spanEntry[T]) *spanEntry[T] {
 	}
 }
 
-func (e *spanEntry[T]) updateMaxEnd() *spanEntry[T] {
+func (e *SpanEntry[T]) updateMaxEnd() *SpanEntry[T] {
 	e.maxEnd = e.span.End
-	for _, child := range [...]*spanEntry[T]{e.left, e.right} {
+	for _, child := range [...]*SpanEntry[T]{e.left, e.right} {
 		if child != nil && e.maxEnd != "" && (child.maxEnd == "" || child.maxEnd > e.maxEnd) {
 			e.maxEnd = child.maxEnd
 		}

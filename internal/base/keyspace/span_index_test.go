@@ -1,4 +1,4 @@
-package watch
+package keyspace
 
 import (
 	"slices"
@@ -6,23 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 func TestSpanIndexMatchesLinearSearch(t *testing.T) {
 	keys := rapid.StringMatching("[a-d]{0,2}")
 	rapid.Check(t, func(t *rapid.T) {
-		var index spanIndex[int]
-		var entries []*spanEntry[int]
+		var index SpanIndex[int]
+		var entries []*SpanEntry[int]
 		for value := range rapid.IntRange(1, 100).Draw(t, "operationCount") {
-			span := keyspace.NewKeySpan(keys.Draw(t, "start"))
+			span := NewKeySpan(keys.Draw(t, "start"))
 			if rapid.Bool().Draw(t, "isRange") {
 				span.End = keys.Draw(t, "end")
 			}
-			entries = append(entries, index.insert(span, value))
+			entries = append(entries, index.Insert(span, value))
 			if victim := rapid.IntRange(0, 3*len(entries)).Draw(t, "victim"); victim < len(entries) {
-				index.remove(entries[victim])
+				index.Remove(entries[victim])
 				entries = slices.Delete(entries, victim, victim+1)
 			}
 			key := keys.Draw(t, "key")
@@ -32,15 +30,15 @@ func TestSpanIndexMatchesLinearSearch(t *testing.T) {
 					expected = append(expected, entry.value)
 				}
 			}
-			require.ElementsMatch(t, expected, index.appendMatches(nil, key))
-			query, overlapCount := keyspace.NewPrefixSpan(key), 0
+			require.ElementsMatch(t, expected, index.AppendMatches(nil, key))
+			query, overlapCount := NewPrefixSpan(key), 0
 			for _, entry := range entries {
 				if !entry.span.IsSingleKey() && entry.span.Overlaps(query) {
 					overlapCount++
 				}
 			}
-			require.Equal(t, min(overlapCount, 3), index.countOverlaps(query, 3))
-			require.Equal(t, len(entries) == 0, index.isEmpty())
+			require.Equal(t, min(overlapCount, 3), index.CountOverlaps(query, 3))
+			require.Equal(t, len(entries) == 0, index.IsEmpty())
 		}
 	})
 }
