@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -82,6 +83,8 @@ type Client struct {
 	leaderHint domain.NodeID
 	// leaderTerm is the highest term with a leader in any answer. A follower with a lower one names a former leader.
 	leaderTerm uint64
+	// pollHeader is that of the last reply to a long poll that named a leader.
+	pollHeader wire.Header
 	// firstLeaderVersion is that of the first heartbeatReply, or zero. An earlier state may precede the start of the process.
 	firstLeaderVersion uint64
 	// interruptPolls holds, for each polling task, a function that abandons its current poll.

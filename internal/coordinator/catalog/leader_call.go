@@ -34,8 +34,9 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			c.leaderHint = target
 			return reply, nil
 		}
-		// A leader that answers pings may still be working on the request.
-		if c.leaderHint == target && (err == nil || c.loop.GetPath(target).IsSilent()) {
+		// A leader that answers pings may still be working on the request, unless a poll has named its successor.
+		isReplaced := c.pollHeader.Term >= c.leaderTerm && c.pollHeader.Leader != target
+		if c.leaderHint == target && (err == nil || isReplaced || c.loop.GetPath(target).IsSilent()) {
 			c.leaderHint = 0
 		}
 		delay := retry.RecordFailure(c.loop.GetPath(target), err)

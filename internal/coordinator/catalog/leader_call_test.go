@@ -31,3 +31,24 @@ func TestRedirectToTheLeaderOfAnEarlierTermIsIgnored(t *testing.T) {
 	gateway.client.leaderHint = followerID
 	c.executeCommand(gateway, command)
 }
+
+// The former leader still answers pings, but receives neither Raft messages nor requests to the catalog.
+func TestCallsLeaveAFormerLeaderThatAnswersOnlyPings(t *testing.T) {
+	c := newTestCluster(t, 1)
+	gateway := c.startCluster()
+	c.RunFor(2 * time.Second)
+	formerLeader := c.waitForLeader().Loop.ID
+	command := requestCompaction{Revision: c.allocateRevision(gateway, 1)}
+	require.Equal(t, formerLeader, gateway.client.leaderHint)
+	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		switch message.(type) {
+		case *executeRequest, *heartbeatRequest, *pollRequest:
+			return to != formerLeader
+		default:
+			return to != formerLeader || from == gateway.Loop.ID
+		}
+	}
+	c.RunFor(pollTimeout)
+	require.False(t, gateway.Loop.GetPath(formerLeader).IsSilent())
+	c.executeCommand(gateway, command)
+}

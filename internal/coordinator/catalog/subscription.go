@@ -55,6 +55,9 @@ func (c *Client) pollSource(task *eventloop.Task, index int, source domain.NodeI
 		// A poll that is held is no silence of the peer.
 		c.loop.CallThrough(source, source, request, timeout, func(message wire.Message, _ error) {
 			reply, ok := message.(*pollReply)
+			if ok && reply.Leader != 0 {
+				c.pollHeader = reply.Header
+			}
 			resolve(ok && c.applyDelta(&reply.Delta) && reply.Leader != 0 && reply.Delta.Version >= request.Version)
 		})
 	})
