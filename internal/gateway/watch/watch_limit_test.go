@@ -323,3 +323,25 @@ func TestUnreadReplaysOfManyPartsReleaseTheirSources(t *testing.T) {
 	m.runWithBoundedSources(20 * time.Second)
 	requireAllEvents(unread)
 }
+
+// Each stalled span keeps one topic that needs history and one that needs none. Without the stall, the two merge.
+func TestKnownIssueDistinctStalledSpansDeferTheReplaysOfAnother(t *testing.T) {
+	checkOtherSpan := func(isShardDown bool) error {
+		m, revisions := newModelWithManyParts(t)
+		const addedShard = modelShardCount + 1
+		m.startShard(addedShard)
+		m.moveNamespace(9, addedShard, 0)
+		m.RunFor(settleTime)
+		m.shards[addedShard].isDown = isShardDown
+		m.knownRevision = m.put(1)
+		for index := range 3 {
+			span := keyspace.Span{Start: fmt.Sprint("/registry/a", index), End: typeSpan.End}
+			m.openClient().create(Request{Span: span})
+			m.openClient().create(Request{Span: span, StartRevision: revisions[0]})
+		}
+		m.runWithBoundedSources(4 * stalledTopicTimeout)
+		return m.checkConcurrentReplays(revisions[:5])
+	}
+	require.NoError(t, checkOtherSpan(false))
+	knownissue.ExpectFailure(t, checkOtherSpan(true), "replays have sources")
+}
