@@ -166,7 +166,7 @@ func (h *Host) loadRecords() error {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
 	h.witness.reset(record, h.loop.Random.Uint64(), marks, overrides, history)
-	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}}
+	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}, hasAnsweredByNode: map[domain.NodeID]bool{}}
 	h.witnessSelector.proposer = overrideProposer{host: h, presenceByNode: map[domain.NodeID]coordinatorPresence{}}
 	h.witnessSelector.setRecord(storageWitnesses)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}

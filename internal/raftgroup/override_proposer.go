@@ -18,6 +18,8 @@ type overrideProposer struct {
 type coordinatorPresence struct {
 	// ownerNodes are the coordinator's presumed storage witnesses when it was last reachable: those of this node.
 	ownerNodes []domain.NodeID
+	// confirmedNodes are the ownerNodes that had answered this process. A restart delays the removal of the others.
+	confirmedNodes []domain.NodeID
 	// hasAnswered is false if the coordinator had not answered this process, so that ownerNodes may be later than its own list.
 	hasAnswered bool
 	// overrideNodes are those of the last override before hasOverride became true.
@@ -29,11 +31,15 @@ type coordinatorPresence struct {
 	hasOverride bool
 }
 
-// selectList calls selectOverrideList with p.ownerNodes. Unless p.hasAnswered, it tries less exact presumptions while the list
-// lacks a third domain. All storage nodes come last, since one that failed before the owner can block its read quorum.
+// selectList calls selectOverrideList with the first presumption of the owner's nodes that yields a third domain.
+// A node that failed before the owner can block its read quorum, so the presumptions that may include one come last.
 func (p *coordinatorPresence) selectList(answering storageWitnessList, witnesses Witnesses) (list storageWitnessList, isUsable bool) {
-	for _, nodes := range [][]domain.NodeID{p.ownerNodes, p.overrideNodes, witnesses.StorageNodes} {
-		if list, isUsable = selectOverrideList(answering, nodes, witnesses); p.hasAnswered || len(list.Domains) >= cluster.MinRedundantCount {
+	presumptions := [][]domain.NodeID{p.confirmedNodes, p.ownerNodes}
+	if !p.hasAnswered {
+		presumptions = [][]domain.NodeID{p.ownerNodes, p.overrideNodes}
+	}
+	for _, nodes := range presumptions {
+		if list, isUsable = selectOverrideList(answering, nodes, witnesses); len(list.Domains) >= cluster.MinRedundantCount {
 			break
 		}
 	}
@@ -54,6 +60,7 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 		presence, isKnown := p.presenceByNode[owner]
 		if !isKnown || isReachable(owner) {
 			presence = coordinatorPresence{ownerNodes: list.listNodes(), overrideNodes: last.List.listNodes(), lastTime: now}
+			presence.confirmedNodes = slices.DeleteFunc(list.listNodes(), func(node domain.NodeID) bool { return !h.witnessSelector.hasAnsweredByNode[node] })
 			presence.hasAnswered = h.witnessSelector.hasAnsweredWithin(owner, witnessSilenceTimeout)
 			presence.list, _ = presence.selectList(list, witnesses)
 		} else if !presence.hasOverride {

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // The owner and one of three storage nodes lose power together. When they return, another coordinator and storage node have failed.
@@ -96,6 +98,85 @@ func TestRestartedProposerOmitsANodeThatFailedBeforeTheOwner(t *testing.T) {
 			require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}))
 		})
 	}
+}
+
+// checkReturnBesideDeadZone fails node 9, which is alone in its zone, long before the owner. The proposers restart
+// restartDelay after the owner has stopped. When it returns, nodes 2 and 8 have failed.
+func checkReturnBesideDeadZone(t *testing.T, restartDelay time.Duration, hasEarlierAbsence bool) error {
+	t.Helper()
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	if hasEarlierAbsence {
+		crashNodes(c.owner)
+		c.RunFor(2 * witnessSilenceTimeout)
+		c.restartNodes(c.owner)
+		c.waitForSilence()
+	}
+	crashNodes(c.added[2])
+	c.RunFor(2 * witnessSilenceTimeout)
+	crashNodes(c.owner)
+	c.RunFor(restartDelay)
+	c.restartNodes(c.nodes[:2]...)
+	c.waitForSilence()
+	return c.checkReturnAfterZoneFailure(c.owner)
+}
+
+func TestRestartedProposerOmitsAZoneThatFailedBeforeTheOwner(t *testing.T) {
+	require.NoError(t, checkReturnBesideDeadZone(t, 2*witnessSilenceTimeout, false))
+	require.NoError(t, checkReturnBesideDeadZone(t, 2*witnessSilenceTimeout, true))
+	require.NoError(t, checkReturnBesideDeadZone(t, witnessSilenceTimeout/4, false))
+}
+
+func TestKnownIssueOverrideOfAnEarlierAbsenceAddsADeadZone(t *testing.T) {
+	knownissue.ExpectFailure(t, checkReturnBesideDeadZone(t, witnessSilenceTimeout/4, true), "has no leader")
+}
+
+// Both proposers restart after they have dropped node 9 from their lists, and before their first override.
+func TestKnownIssueProposersWithoutAListOfTheSilentZoneOmitIt(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	c.crashOwnerZone()
+	require.True(t, c.RunUntil(2*witnessSilenceTimeout, func() bool {
+		return !slices.ContainsFunc(c.nodes[:2], func(node *testNode) bool {
+			return slices.Contains(node.host.witnessSelector.record.Lists[0].listNodes(), c.added[2].id)
+		})
+	}))
+	c.RunFor(maintenanceInterval / 2) // The lists become durable.
+	c.restartNodes(c.nodes[:2]...)
+	c.waitForSilence()
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]), "has no leader")
+}
+
+// The proposers restart within witnessSilenceTimeout of the failure of node 6, so they list it for longer than the owner.
+func TestOverrideOmitsANodeThatHasNotAnsweredTheProposer(t *testing.T) {
+	c := startOverrideTest(t)
+	c.witnesses.StorageNodes = []domain.NodeID{6, 7, 8, 9}
+	c.witnesses.ZonesByNode = map[domain.NodeID]string{6: "c", 7: "a", 8: "b", 9: "c"}
+	c.waitForSilence()
+	crashNodes(c.former...)
+	c.RunFor(witnessSilenceTimeout * 2 / 3)
+	c.restartNodes(c.nodes[:2]...)
+	c.RunFor(witnessSilenceTimeout / 3)
+	c.waitForSilence()
+	c.crashOwnerZone()
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
+}
+
+func (c overrideTest) crashOwnerZone() {
+	crashNodes(c.owner, c.added[2])
+	c.owner.bootRecord = nil
+}
+
+// checkReturnAfterZoneFailure waits for the overrides, fails nodes 2 and 8, and restarts returningNodes.
+func (c overrideTest) checkReturnAfterZoneFailure(returningNodes ...*testNode) error {
+	c.RunFor(2 * witnessSilenceTimeout)
+	crashNodes(c.nodes[1], c.added[1])
+	c.RunFor(witnessProbeInterval) // A remaining leader steps down.
+	c.restartNodes(returningNodes...)
+	if !c.electsLeader([]*testNode{c.nodes[0], c.owner}) {
+		return errors.New("the majority has no leader")
+	}
+	return nil
 }
 
 // Each of five nodes is in any of four zones, or none has a zone. Each is answering, silent or removed, and the owner has listed it or not.

@@ -47,7 +47,9 @@ type witnessSelector struct {
 	// silencesByNode holds for how long the node has run since the last reply of each witness. It lacks those that
 	// are neither in the current list nor have answered this process.
 	silencesByNode map[domain.NodeID]time.Duration
-	proposer       overrideProposer
+	// hasAnsweredByNode holds the witnesses that have answered this process.
+	hasAnsweredByNode map[domain.NodeID]bool
+	proposer          overrideProposer
 }
 
 // getLists returns storageWitnessRecord.Lists. Before format 5 is active, a coordinator follows its view, as the leaders do.
@@ -105,7 +107,7 @@ func (s *witnessSelector) probeWitnesses() {
 			}
 			h.witness.mergeOverrides(node, reply.Mark, reply.Overrides)
 			wasSilent := !s.hasAnsweredWithin(node, witnessSilenceTimeout)
-			if s.silencesByNode[node] = 0; wasSilent {
+			if s.silencesByNode[node], s.hasAnsweredByNode[node] = 0, true; wasSilent {
 				s.updateRecord()
 			}
 		})
