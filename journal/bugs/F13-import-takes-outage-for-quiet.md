@@ -12,6 +12,8 @@ an API server away for longer than 15 s. The period therefore also grows by the 
 
 One case remains: an API server whose only etcd member stays down while the others serve. Its silence cannot be told from a stop, and the import
 must survive the failure of a member. The command names the unavailable endpoints at the cut-over.
+No fix keeps the import's promises: such an API server sends nothing to a running member, so the import gets the same answers whether it runs or has stopped, and must finish in the second case (IM5).
+Making etcd refuse its later writes would change the source, which an import only reads (IM1).
 
 **Cost.** Four entries per second and endpoint in etcd's log. A cut-over directly after an outage of etcd takes up to 144 s longer.
 

@@ -35,6 +35,24 @@ One run of each with etcdctl, on three nodes and two shards of one busy machine:
 | Fence the range, and answer reads inside the deletion as empty | A watch from such a list would get deletes of keys that the list lacked. |
 | Fence the range, and refuse reads inside the deletion | Built. The other verdicts come from reading. |
 
+## Revisions inside a deletion cannot be readable
+
+Let a deletion remove key a at revision Ra and key b at Rb > Ra, as AP9 promises. A list of both at Ra has three possible answers:
+
+| Answer | What it breaks |
+|---|---|
+| Only b | Atomicity: it is a part of the deletion. |
+| Neither key | List, then watch: the watch from Ra + 1 deletes b, which the list lacked. |
+| a, with or without b | P3: the watch from Ra + 1 never deletes a. |
+
+Only a refusal remains, which P4 allows. It uses the error of a compaction because clients answer that with a new list.
+Equal revisions would avoid it, but give up AP9, and need one watch response for a deletion of any size.
+
+- **Tried:** serving only reads at an explicit revision from the stored state, while current lists and backups still avoid the interval. `range-delete-is-not-atomic.py`, which passes no revision, still passed.
+  But `TestRangeDeletion` listed 3 of its 4 keys, and seed 8 of the simulation broke `partial-range-deletion`. An API server passes on its clients' revisions, so they could get such a list too. The change was dropped.
+- **Not built:** keeping those revisions out of response headers. The deletes' own events name them, and a put of another key must answer with its revision (AP6), so
+  all other shards would have to stop writing, against P5. A read may also name a revision that no response had (LI2), as the tester's checker does.
+
 ## What the first design missed
 
 - A follower without the fence answers reads from the sequencer's bounds. The commit's revision therefore raises the bounds of all keys.

@@ -14,6 +14,11 @@ Not built: a catalog flag that gateways set before their first answer, which wou
 `max_history_age` would turn into a compaction revision above etcd's.
 
 History still expires where both clusters may really have issued the same revisions: if etcd's revision is between 2^20 and the restarted cluster's.
+It also expires below the cluster's revision once the gap is gone, which an earlier attempt or an abort can cause without a restart.
+
+No fix is possible for a revision R that both have issued. A client that listed the empty cluster at R and one that listed etcd at R send the same watch request.
+The first lacks all imported objects and must expire, so the second expires too. For the revisions above 2^20 that a further restart has skipped, a fix is possible but was not tried:
+it needs a gap for each restart. The expiry is explicit, and costs one relist.
 
 **Cost.** One more catalog commit in a cluster's life, requested at revision 128. Allocations beyond 256 wait for it.
 

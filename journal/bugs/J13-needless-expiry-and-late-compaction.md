@@ -20,6 +20,12 @@ Enforcement by the shards alone was rejected. Buffered events, prefetched pages 
 - A watch on a key that was absent at its start, or on a part of a namespace or type, can expire because of the other keys there. To tell an absent key from one that was
   created and deleted, a shard would have to remember every deleted name forever, so no bounded store is exact. A filter of deleted names would only lower the rate, and was not built.
   The watch's revision is below the compaction, where etcd expires it too. `TestWatchOfAnAbsentKeyExpiresForItsNamespace` is the expected failure.
+- The same holds for a watch on an empty namespace, once the mark of another one has been folded into the type's floor. That takes 24 hours without a key, so the watch's revision is
+  older than that. A move can pass the floor on to a namespace that both shards share. `TestWatchOfAnEmptyNamespaceExpiresForAFoldedMark` is the expected failure.
+
+**No bounded store fixes these.** After revision R, let any subset of n names be created and deleted, and then compact. An exact store expires a watch from R on a name if and only if it is in
+the subset, so it needs 2^n different states, although it holds no key and no history. Kubernetes generates names without end. A store with fewer states must confuse two subsets, and then
+either skips events or expires needlessly. Only the second is safe.
 
 **P3's wording.** The brief promises an expired error if R is compacted, and the docs said "if a needed change is compacted". They now have the brief's words, and
 define compaction for a range. A quiet range still resumes exactly: expiring it would cause the relists that the brief asks to avoid.

@@ -1,6 +1,6 @@
 # J14: a lease ID that was never issued is accepted
 
-**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed for clusters that are founded in format 5. The others cannot be fixed.
+**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed for clusters that are founded in format 5, except for reserved IDs. Open after an upgrade, a restore, a catalog recovery, or an import that keeps no history.
 
 - **How it showed:** one in 65,536 arbitrary IDs passed for a lease, and its key got the TTL that the ID encodes. kube-apiserver sends only IDs that it was granted.
 - **Cause:** a lease had no state, and its ID has 16 bits of checksum.
@@ -14,7 +14,17 @@
 
 In v0.4.0, a grant changes only a counter in one gateway's memory, which starts at a random value. Take two runs that differ only in whether an ID was granted,
 and upgrade both before its first use. Their stored state is equal. That release promises that any gateway accepts a granted ID at any time, so both runs must accept it.
-The same holds for a catalog recovery, which may have lost the last reservations, and for a restore, since a backup has no counts.
+The same holds for a catalog recovery, which may have lost the last reservations, and for a restore, since the source may have granted IDs after the backup.
+
+## An import discarded the record
+
+`BeginIngest` cleared it for every restore and import, and so did an attempt that was then aborted. The argument above does not cover an import: etcd's leases are not copied,
+and all but one in 65,536 of their IDs fail the checksum anyway. The others got an arbitrary TTL.
+
+- **Fix:** `FinishIngest` clears the record, unless it ends an import or an abort.
+- **Cost:** the grants of an imported cluster now need the catalog's leader as often as those of a new one.
+- **Limit:** if the empty cluster has issued etcd's last revision, the import keeps no history. Its command then equals that of a restore, and still clears the record. A field that tells them apart was not built.
+- **Tests:** `TestImportedClusterAcceptsOnlyItsOwnLeaseIDs` in `test/migration` and `TestImportAndAbortKeepTheRecordOfLeases` in `internal/server/node` fail without the fix.
 
 ## Other designs
 
@@ -22,4 +32,4 @@ The same holds for a catalog recovery, which may have lost the last reservations
 |---|---|
 | Use the 22 serial bits as checksum | It lowers the rate to 2^-38, but all grants of one TTL get one ID. A Txn that compares `lease` would then take another client's key for its own. |
 | Record only the granted TTLs | 2^22 IDs of each still pass. |
-| One catalog command for each grant | It would also refuse reserved IDs. But any client could then make the catalog publish states to all nodes at its own rate, and evict the receipts of admin calls. |
+| One catalog command for each grant | Tried, to refuse reserved IDs too. 64 concurrent callers got 166 to 198 grants a second instead of 15,600 to 19,200 (three alternating runs of 5 s on a busy machine). Every grant would wait for an election of the catalog. Any client could also make the catalog publish states to all nodes at its own rate, and evict the receipts of admin calls. |

@@ -36,5 +36,7 @@ A checksum can reject only the bytes that a read visits, and only if they change
 | Block counts, the change log, marks and the deadline index | Not built | A checksum in each of these records |
 | The metadata of a record from before format 5 | It gets a checksum with its next write or move. | A rewrite of all records |
 
+None of these was tried. Only for the first is it shown that one replica cannot detect the alteration.
+
 `TestKnownIssueAlteredRecordIsServedUntilAComparison` shows the first, and `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison` the second.
 In `mvcc`, `TestKnownIssueAlteredBlockCountIsServed` shows the third for a count, and `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` the fourth.

@@ -108,7 +108,6 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrConflict, "the recovery of a shard is unfinished; see `kshard status`")
 	}
 	t.IsIngesting, t.IngestID = true, c.ID
-	t.Leases = cluster.Leases{} // The keys bring the lease IDs of their source.
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.HistoryFloor)
 	return nil
 }
@@ -149,6 +148,10 @@ func (c FinishIngest) apply(t *transaction) error {
 	}
 	t.IsIngesting, t.IngestRevision, t.ImportedRevision = false, max(t.IngestRevision, c.Revision), c.ImportedRevision
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.CompactRevision)
+	// After a restore, clients hold the lease IDs of its source. An import without history has the same fields. An abort has no HistoryFloor.
+	if c.HistoryFloor != 0 && c.ImportedRevision == 0 {
+		t.Leases = cluster.Leases{}
+	}
 	// Earlier samples would date ingested revisions to before the ingest.
 	t.timeline.Samples = nil
 	return nil
