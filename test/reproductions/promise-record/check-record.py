@@ -42,10 +42,13 @@ parser.add_argument("--delay-ms", type=int, default=0, help="upper bound of each
 parser.add_argument("--min-delay-ms", type=int, default=0, help="lower bound of that delay")
 parser.add_argument("--overlap", action="store_true", help="also disturb links all the time; checks no stall")
 parser.add_argument("--minority-scopes", default="node,zone", help="the scopes that are a minority of each group")
+parser.add_argument("--min-retention", default="0s")
+parser.add_argument("--free-percents", default="90,25,25,15,6,4", help="the free space after the fault low")
+parser.add_argument("--parts", type=int, default=0, help="initial number of parts of the largest namespace")
 options, load_flags = parser.parse_known_args()
 faults = [] if IS_CONTROL or not options.faults else options.faults.split(",")
-settings = f"settings: {{min_retention: 0s, progress_notify_interval: 1s, {options.settings}}}"
-has_disks = bool({"power", "torn", "rollback", "freeze", "hidden"} & set(faults))
+settings = f"settings: {{min_retention: {options.min_retention}, progress_notify_interval: 1s, {options.settings}}}"
+has_disks = bool({"power", "torn", "rollback", "freeze", "hidden", "low", "full"} & set(faults))
 cluster = Cluster(options.layout, f"shards: {options.shards}\nreplicas: {options.replicas}\n{settings}", has_disks, 12)
 links = list(itertools.permutations(range(1, cluster.device_count), 2))
 base_delays = {link: max(options.min_delay_ms, int(options.delay_ms * random.random() ** 2)) for link in links}
@@ -64,7 +67,37 @@ def report_problem(text: str) -> None:
     log_action(f"PROBLEM {text}")
 
 
+def set_free_space(node: int, free_percent: float) -> None:
+    path = Path(f"disk-{node}/filler")
+    path.touch()
+    usage, old_bytes = shutil.disk_usage(path), path.stat().st_size
+    new_bytes = max(1, old_bytes + usage.free - int(usage.total * free_percent / 100))
+    with path.open("r+b") as file, contextlib.suppress(OSError):  # ENOSPC leaves the disk full.
+        file.truncate(min(old_bytes, new_bytes))
+        os.posix_fallocate(file.fileno(), 0, new_bytes)
+
+
+def delete_fillers() -> None:
+    for path in Path().glob("disk-*/filler"):
+        path.unlink()
+        run_shell(f"sync -f {path.parent}")
+
+
+def fill_disks(targets: list[int], duration: float) -> None:
+    """Keeps the disks of targets full for duration, and restarts each node that exits with status 1."""
+    deadline, is_full = time.time() + duration + 1, True
+    while is_full:
+        is_full = time.time() < deadline
+        for node in targets:
+            set_free_space(node, 0 if is_full else 100)
+        time.sleep(0.3 if is_full else 1)
+        for node in targets:
+            if cluster.processes[node].poll() == 1:
+                cluster.start_nodes(node)
+
+
 def require_safe_status() -> bool:
+    delete_fillers()
     if not (is_safe := options.replicas == 1 or cluster.wait_until_safe(60)):
         report_problem("status is not safe after 60 s\n" + cluster.run_kshard("status").stdout)
     return is_safe
@@ -216,6 +249,12 @@ def inject_fault(fault: str, targets: list[int], duration: float) -> None:
             hide_data_loss(targets[0], duration)
     elif fault == "resize":
         resize_catalog()
+    elif fault == "low":
+        for node in targets:
+            set_free_space(node, free_percent := float(random.choice(options.free_percents.split(","))))
+            log_action(f"node {node} has {free_percent}% free")
+    elif fault == "full":
+        fill_disks(targets, duration)
     elif fault == "pause":
         cluster.signal_nodes(signal.SIGSTOP, *targets)
         time.sleep(duration)
@@ -224,6 +263,20 @@ def inject_fault(fault: str, targets: list[int], duration: float) -> None:
         disturb_links(fault, targets)
         time.sleep(duration)
         restore_links()
+    elif fault == "mixed":
+        for pair in itertools.permutations(cluster.roles, 2):
+            if set(pair) & set(targets):
+                delay_ms, loss_percent = random.choice([(0, 0), (0, 0), (0, 100), (0, 20), (60, 5), (250, 0), (500, 0)])
+                cluster.set_link(*pair, delay_ms, delay_ms // 5, loss_percent)
+                log_action(f"links {pair}: delay_ms={delay_ms} loss={loss_percent}")
+        time.sleep(duration)
+        restore_links()
+    elif fault in ("throttle", "flap"):
+        fault_seconds, healthy_seconds = random.choice([0.2, 0.4, 0.8, 2]), random.choice([0.03, 0.1, 0.5])
+        log_action(f"fault for {fault_seconds} s after each {healthy_seconds} s")
+        for _ in range(int(duration / (fault_seconds + healthy_seconds))):
+            inject_fault("pause" if fault == "throttle" else "isolate", targets, fault_seconds)
+            time.sleep(healthy_seconds)
     elif fault == "reset":
         for node in targets * 3:
             run_shell(f"{cluster.prefixes[node]} ss -K dport = 2380 or sport = 2380 2>&1; sleep 0.1")
@@ -368,9 +421,13 @@ def run_check() -> int:
         cluster.run_kshard("balancer off").check_returncode()
     if "events" in options.scopes and not wait_until(has_separate_events_shard, 20):
         raise TimeoutError(f"shard {EVENTS_SHARD} shares nodes:\n" + cluster.run_kshard("status").stdout)
+    if options.parts:
+        bounds = " ".join(f"--at-key {TYPES[0]}/default/p{index * 3:05}" for index in range(1, options.parts))
+        cluster.run_kshard(f"split {TYPES[0]} {bounds}", 120).check_returncode()
     start_time, gateways = time.time(), ",".join(map(str, cluster.list_nodes("g")))
     command = ["record-check", f"-gateways={gateways}", f"-has-faults={bool(faults)}"]
     command += [f"-old-format={PROGRAM != 'kshard'}", f"-round-trip={options.delay_ms / 500}", *load_flags]
+    command.append(f"-has-retention={options.min_retention != '0s'}")
     load = subprocess.Popen(command, stdin=subprocess.PIPE)
     wait_until(Path("load-started").exists, 60)
     restore_links()
@@ -384,6 +441,7 @@ def run_check() -> int:
         restart_crashed_nodes()
         if faults:
             run_random_fault()
+    delete_fillers()
     load.communicate()
     restart_crashed_nodes()
     require_safe_status()

@@ -55,7 +55,7 @@ func (c *Client) deleteRange() {
 
 // recordExpiredRead reports whether err must be explained by a range delete.
 func recordExpiredRead(r *Read, err error) bool {
-	if !strings.Contains(status.Convert(err).Message(), "has been compacted") || r.SnapshotRevision < max(1, compactRevision.Load()) {
+	if !strings.Contains(status.Convert(err).Message(), "has been compacted") || r.SnapshotRevision < max(1, getCompactionBound()) {
 		return false
 	}
 	checker.runLocked(func() { expiredReads = append(expiredReads, *r) })

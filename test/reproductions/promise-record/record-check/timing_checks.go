@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -74,12 +75,24 @@ func getUnexcusedDuration(startTime, endTime float64, gateway int, span Span) (l
 func (c *Checker) getAcknowledgedCompaction(startTime float64) (revision int64) {
 	c.runLocked(func() {
 		for _, compaction := range compactions {
-			if (!*hasFaults || !*hasOldFormat) && compaction.EndTime < startTime {
+			if !*hasRetention && (!*hasFaults || !*hasOldFormat) && compaction.EndTime < startTime {
 				revision = max(revision, compaction.Revision)
 			}
 		}
 	})
 	return revision
+}
+
+// getCompactionBound returns the highest compaction revision that the Compact calls and -checked-retention allow now.
+func getCompactionBound() int64 {
+	bound, minTime := compactRevision.Load(), getTime()-checkedRetention.Seconds()
+	checker.runLocked(func() {
+		recent := checker.timings[sort.Search(len(checker.timings), func(i int) bool { return checker.timings[i].EndTime >= minTime }):]
+		if index := slices.IndexFunc(recent, func(timing Timing) bool { return timing.StartTime >= minTime }); index >= 0 {
+			bound = min(bound, recent[index].Revision)
+		}
+	})
+	return bound
 }
 
 func (c *Checker) checkCompactedRead(r *Read) {
