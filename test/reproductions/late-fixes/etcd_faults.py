@@ -1,0 +1,1 @@
+../operator-tools/etcd_faults.py

@@ -1,0 +1,1 @@
+../transfer-fixes/migration_harness.py

@@ -1,0 +1,1 @@
+../../replay-fixes/replay-check/history.go

@@ -1,0 +1,1 @@
+../../gateway-fixes/gateway-check/main.go
