@@ -85,9 +85,10 @@ func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
 		"all but one have long been down":              {storageNodeCount: 3, runningCount: 1, absence: witnessSilenceTimeout},
 		"all have long been down":                      {storageNodeCount: 2, absence: witnessSilenceTimeout},
 		// The stopped nodes are a quorum of the other kind, so these cases must wait; see journal/storage-witnesses.md.
-		"all but one have just failed":              {storageNodeCount: 3, runningCount: 1, isKnownIssue: true},
-		"half run, but in one of three zones":       {storageNodeCount: 4, runningCount: 2, zonesByNode: map[domain.NodeID]string{4: "a", 5: "a", 6: "b", 7: "c"}, isKnownIssue: true},
-		"half have just failed and a voter reboots": {storageNodeCount: 2, runningCount: 1, isRebooted: true, isKnownIssue: true},
+		"all but one have just failed":                  {storageNodeCount: 3, runningCount: 1, isKnownIssue: true},
+		"half run, but in one of three zones":           {storageNodeCount: 4, runningCount: 2, zonesByNode: map[domain.NodeID]string{4: "a", 5: "a", 6: "b", 7: "c"}, isKnownIssue: true},
+		"half have just failed and a voter reboots":     {storageNodeCount: 2, runningCount: 1, isRebooted: true, isKnownIssue: true},
+		"there are none and a voter has no boot record": {isRebooted: true, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ids := []domain.NodeID{4, 5, 6, 7, 8, 9}[:test.storageNodeCount]
