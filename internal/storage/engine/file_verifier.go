@@ -64,24 +64,24 @@ func openReadable(fs vfs.FS, path string) (objstorage.Readable, error) {
 	return sstable.NewSimpleReadable(file)
 }
 
-// openBlobFile verifies the file's footer.
-func openBlobFile(fs vfs.FS, path string) (*blob.FileReader, error) {
+// openBlobFile verifies the file's footer, and also returns its size.
+func openBlobFile(fs vfs.FS, path string) (*blob.FileReader, int64, error) {
 	readable, err := openReadable(fs, path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	reader, err := blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	if err != nil {
-		return nil, errors.Join(err, readable.Close())
+		return nil, 0, errors.Join(err, readable.Close())
 	}
-	return reader, nil
+	return reader, readable.Size(), nil
 }
 
 // listBlobBlocks verifies the footer and the index of a blob file, and returns its other blocks in file order.
 func listBlobBlocks(fs vfs.FS, path string) (blocks []block.Handle, err error) {
 	// Pebble does not export the decoder of the index, whose second column holds the blocks' offsets.
 	const indexHeaderSize, offsetsColumn = 4, 1
-	reader, err := openBlobFile(fs, path)
+	reader, _, err := openBlobFile(fs, path)
 	if err != nil {
 		return nil, err
 	}

@@ -91,16 +91,21 @@ func (fs *verifyingFS) Unwrap() vfs.FS { return fs.FS }
 
 // Open implements vfs.FS.
 func (fs *verifyingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(path, BlobSuffix) {
-		reader, err := openBlobFile(fs.FS, path)
-		if err == nil {
-			err = reader.Close()
-		}
-		if err != nil {
-			return nil, fs.handler.ConvertFileError(path, err)
-		}
+	if !strings.HasSuffix(path, BlobSuffix) {
+		return fs.FS.Open(path, options...)
 	}
-	return fs.FS.Open(path, options...)
+	reader, size, err := openBlobFile(fs.FS, path)
+	if err == nil {
+		err = reader.Close()
+	}
+	if err != nil {
+		return nil, fs.handler.ConvertFileError(path, err)
+	}
+	file, err := fs.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &verifiedBlobFile{File: file, fs: fs, path: path, name: fs.PathBase(path), size: size}, nil
 }
 
 // Create implements vfs.FS. A rewrite creates its output before it reads its input.

@@ -14,8 +14,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadErrorInABlobFileRewriteDoesNotPanic(t *testing.T) {
+// startBlobFileRewrite opens a database and replaces half of the values of its only blob file.
+func startBlobFileRewrite(t *testing.T, options *Options) *DB {
 	const keyCount = 100
+	options.TargetFileSizes[0] = 1 << 20
+	db, err := Open("db", options, NewPool(16<<20))
+	require.NoError(t, err)
+	for index := range keyCount {
+		require.NoError(t, db.Set(formatPaddedKey(index), make([]byte, 1000)))
+	}
+	require.NoError(t, db.Flush())
+	for index := 0; index < keyCount; index += 2 {
+		require.NoError(t, db.Set(formatPaddedKey(index), nil))
+	}
+	require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}))
+	return db
+}
+
+func TestReadErrorInABlobFileRewriteDoesNotPanic(t *testing.T) {
 	for _, isLasting := range []bool{false, true} {
 		var isRewriting, isRepaired atomic.Bool
 		var readCount atomic.Int64
@@ -28,18 +44,8 @@ func TestReadErrorInABlobFileRewriteDoesNotPanic(t *testing.T) {
 			}
 			return nil
 		})))
-		options.TargetFileSizes[0] = 1 << 20
 		options.EventListener = &pebble.EventListener{BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { isRewriting.Store(true) }}
-		db, err := Open("db", options, NewPool(16<<20))
-		require.NoError(t, err)
-		for index := range keyCount {
-			require.NoError(t, db.Set(formatPaddedKey(index), make([]byte, 1000)))
-		}
-		require.NoError(t, db.Flush())
-		for index := 0; index < keyCount; index += 2 {
-			require.NoError(t, db.Set(formatPaddedKey(index), nil))
-		}
-		require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}))
+		db := startBlobFileRewrite(t, options)
 		require.Eventually(t, func() bool { return readCount.Load() > failingRead }, time.Minute, time.Millisecond)
 		if err := db.Close(); isLasting {
 			require.ErrorContains(t, err, "waits for a failing read")
