@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -90,16 +92,68 @@ func TestIdleKeysMoveFromADistantShard(t *testing.T) {
 	}
 }
 
-func TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate(t *testing.T) {
-	const mebibyteCount, minMebibytesPerSecond, roundTrip = 32, 4, 1200 * time.Millisecond
+// limitSendBuffers models TCP on the delayed links: each of the transport's connections carries at most windowBytes for each roundTrip.
+func (c *testCluster) limitSendBuffers(windowBytes int, roundTrip time.Duration) {
+	type connection struct {
+		from, to domain.NodeID
+		isBulk   bool
+	}
+	c.MinLatency = c.MaxLatency // Jitter would reorder the queued messages.
+	getLinkDelay, idleTimes := c.GetExtraDelay, map[connection]time.Duration{}
+	c.GetExtraDelay = func(from, to domain.NodeID, message wire.Message) time.Duration {
+		delay := getLinkDelay(from, to, message)
+		if delay == 0 {
+			return 0
+		}
+		_, isBulk := message.(wire.BulkMessage)
+		key, byteCount := connection{from, to, isBulk}, len(codec.Append(nil, message))
+		idleTimes[key] = max(idleTimes[key], c.GetTime()) + roundTrip*time.Duration(byteCount)/time.Duration(windowBytes)
+		// The first windowBytes need no acknowledgement.
+		return delay + max(idleTimes[key]-c.GetTime()-roundTrip, 0)
+	}
+}
+
+const (
+	distantRoundTrip = 1200 * time.Millisecond
+	slowCopySymptom  = "the move copied less than 4 MiB/s"
+)
+
+// startDistantDestination also returns the duration of a move of its pods at the minimum copy rate.
+func startDistantDestination(t *testing.T) (*testCluster, time.Duration) {
+	const mebibyteCount, minMebibytesPerSecond = 32, 4
 	c := startCluster(t, 2, 6)
 	for index := range 8 * mebibyteCount {
 		c.putKey(fmt.Sprint(podKey, index), 128<<10)
 	}
 	destination := c.getState().FindShard(2)
-	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool {
+	c.delayLinks(distantRoundTrip, func(from, to domain.NodeID) bool {
 		return destination.HasReplicaOn(from) && destination.HasReplicaOn(to)
 	})
 	// The steps before and after the copy take a few round trips.
-	c.requireMovedPodsWithin(mebibyteCount/minMebibytesPerSecond*time.Second + 4*roundTrip)
+	return c, mebibyteCount/minMebibytesPerSecond*time.Second + 4*distantRoundTrip
+}
+
+func TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate(t *testing.T) {
+	c, timeout := startDistantDestination(t)
+	c.requireMovedPodsWithin(timeout)
+}
+
+func checkDistantCopyRate(t *testing.T, sendBufferBytes int) error {
+	c, maxDuration := startDistantDestination(t)
+	// Linux charges its overhead to the buffer: one of 4 MiB was measured to carry 2.3 MiB for each round trip.
+	c.limitSendBuffers(sendBufferBytes*23/40, distantRoundTrip)
+	startTime := c.GetTime()
+	c.requireMovedPodsWithin(5 * time.Minute)
+	if duration := c.GetTime() - startTime; duration > maxDuration {
+		return fmt.Errorf("%s: it took %v, and the limit is %v", slowCopySymptom, duration, maxDuration)
+	}
+	return nil
+}
+
+func TestDocumentedSendBufferAllowsTheMinimumCopyRate(t *testing.T) {
+	require.NoError(t, checkDistantCopyRate(t, 32<<20))
+}
+
+func TestKnownIssueDefaultSendBufferLimitsTheCopyRate(t *testing.T) {
+	knownissue.ExpectFailure(t, checkDistantCopyRate(t, 4<<20), slowCopySymptom)
 }
