@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -17,16 +18,25 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
-// startIncompletePuts sends the first frame of putCount large requests, each in its own namespace, on a new connection.
-func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32, settings ...http2.Setting) {
+// startIncompletePuts sends the first frame of putCount large requests, each in its own namespace, on a new connection that never reads.
+func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32) {
+	writeIncompletePuts(t, f.openFramer(t), putCount)
+}
+
+func (f *fixture) openFramer(t *testing.T, settings ...http2.Setting) *http2.Framer {
 	socket, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	_, err = socket.Write([]byte(http2.ClientPreface))
 	require.NoError(t, err)
-	var headers bytes.Buffer
-	framer, encoder := http2.NewFramer(socket, socket), hpack.NewEncoder(&headers)
+	framer := http2.NewFramer(socket, socket)
 	require.NoError(t, framer.WriteSettings(settings...))
+	return framer
+}
+
+func writeIncompletePuts(t *testing.T, framer *http2.Framer, putCount uint32) {
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
 	for name, value := range map[string]string{":method": "POST", ":path": pb.KV_Put_FullMethodName, "content-type": "application/grpc"} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
 	}
@@ -36,13 +46,14 @@ func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32, settings ..
 		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
 		require.NoError(t, framer.WriteData(2*index+1, false, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request[:10_000]...)))
 	}
-	go func() {
-		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-			if ping, isPing := frame.(*http2.PingFrame); isPing {
-				_ = framer.WritePing(true, ping.Data)
-			}
+}
+
+func answerPings(framer *http2.Framer) {
+	for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+		if ping, isPing := frame.(*http2.PingFrame); isPing {
+			_ = framer.WritePing(true, ping.Data)
 		}
-	}()
+	}
 }
 
 func TestPausedUploadsLeaveMemoryForOtherConnections(t *testing.T) {
@@ -101,8 +112,26 @@ func TestSmallestGatewayAdmitsSeveralUploadsOfOneFlow(t *testing.T) {
 
 func TestProxyHasNoUploadLimit(t *testing.T) {
 	const putCount = 4
-	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
-	f.startIncompletePuts(t, putCount, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100})
-	f.waitUntil(t, func() bool { return f.pending.root.GetUsed() > putCount<<20 })
-	require.False(t, f.pending.hasStarvedFlow.Load())
+	requireAdmittedPuts := func(t *testing.T, f *fixture) {
+		f.waitUntil(t, func() bool { return f.pending.root.GetUsed() > putCount<<20 })
+		require.False(t, f.pending.hasStarvedFlow.Load())
+	}
+	t.Run("nginx that never reads", func(t *testing.T) {
+		f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
+		framer := f.openFramer(t)
+		require.NoError(t, framer.WriteWindowUpdate(0, math.MaxInt32-math.MaxUint16))
+		writeIncompletePuts(t, framer, putCount)
+		requireAdmittedPuts(t, f)
+	})
+	t.Run("HAProxy that holds no memory until it reads", func(t *testing.T) {
+		f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
+		framer := f.openFramer(t, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100})
+		writeIncompletePuts(t, framer, putCount)
+		f.putKey(t, podKey, strings.Repeat("v", 1<<20))
+		f.waitUntil(t, func() bool { return f.pending.root.GetUsed() == 0 })
+		require.False(t, f.pending.hasStarvedFlow.Load())
+
+		go answerPings(framer)
+		requireAdmittedPuts(t, f)
+	})
 }
