@@ -37,6 +37,8 @@ var abortedCallPattern = regexp.MustCompile(`REFUSED_STREAM|unexpected EOF|witho
 type proxyTarget struct {
 	address string
 	files   transport.TLSInfo
+	// upstreamBlock, unless empty, defines address as a group of servers for nginx.
+	upstreamBlock string
 }
 
 func buildNginxCommand(t *testing.T, listenAddress string, target proxyTarget, directives ...string) []string {
@@ -53,16 +55,17 @@ events {}
 http {
   access_log off;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+  %s
   server {
     listen %s http2;
     client_max_body_size 0;
     location / { grpc_pass %s://%s; %s }
   }
-}`, listenAddress, scheme, target.address, tlsDirectives+strings.Join(directives, " ")))
+}`, target.upstreamBlock, listenAddress, scheme, target.address, tlsDirectives+strings.Join(directives, " ")))
 	return []string{harness.FindProgram(t, "nginx"), "-e", "stderr", "-p", t.TempDir(), "-c", configuration}
 }
 
-func buildHAProxyCommand(t *testing.T, listenAddress string, target proxyTarget, bufferSize int) []string {
+func buildHAProxyCommand(t *testing.T, listenAddress string, target proxyTarget, bufferSize int, directives ...string) []string {
 	serverOptions := "proto h2"
 	if !target.files.Empty() {
 		certificate, err := os.ReadFile(target.files.CertFile)
@@ -83,8 +86,9 @@ listen kshard
   timeout client 1h
   timeout server 1h
   bind %s proto h2
+  %s
   server gateway %s %s
-`, bufferSize, listenAddress, target.address, serverOptions))
+`, bufferSize, listenAddress, strings.Join(directives, "\n  "), target.address, serverOptions))
 	return []string{harness.FindProgram(t, "haproxy"), "-db", "-f", configuration}
 }
 
@@ -206,9 +210,12 @@ func TestProxiesWithoutTLS(t *testing.T) {
 	runThroughEachProxy(t, proxyTarget{address: harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}).Endpoints[0]})
 }
 
+func (p *staticPod) getProxyTarget() proxyTarget {
+	return proxyTarget{address: p.clientAddress, files: transport.TLSInfo{
+		CertFile: p.getCredentialPath("client.crt"), KeyFile: p.getCredentialPath("client.key"), TrustedCAFile: p.getCredentialPath("ca.crt"),
+	}}
+}
+
 func TestProxiesWithTLS(t *testing.T) {
-	pod := startStaticPod(t)
-	runThroughEachProxy(t, proxyTarget{address: pod.clientAddress, files: transport.TLSInfo{
-		CertFile: pod.getCredentialPath("client.crt"), KeyFile: pod.getCredentialPath("client.key"), TrustedCAFile: pod.getCredentialPath("ca.crt"),
-	}})
+	runThroughEachProxy(t, startStaticPod(t).getProxyTarget())
 }

@@ -20,6 +20,7 @@ import (
 // staticPod is a node with TLS that runs with the arguments of the manifest, in a temporary root directory.
 type staticPod struct {
 	binary, manifestPath, rootDirectory, clientAddress string
+	metricsPort                                        int
 }
 
 func (p *staticPod) getCredentialPath(name string) string {
@@ -31,9 +32,9 @@ func startStaticPod(t *testing.T) *staticPod {
 	firstPort := harness.ReservePorts(t, 3)
 	p := &staticPod{
 		binary: harness.BuildKshard(t), manifestPath: filepath.Join(harness.GetRepositoryRoot(t), "deploy/kubernetes/kshard.yaml"),
-		rootDirectory: t.TempDir(), clientAddress: harness.FormatLoopbackAddress(firstPort),
+		rootDirectory: t.TempDir(), clientAddress: harness.FormatLoopbackAddress(firstPort), metricsPort: firstPort + 2,
 	}
-	metricsAddress, clusterFile := harness.FormatLoopbackAddress(firstPort+2), filepath.Join(p.rootDirectory, "etc/kshard/cluster.yaml")
+	metricsAddress, clusterFile := harness.FormatLoopbackAddress(p.metricsPort), filepath.Join(p.rootDirectory, "etc/kshard/cluster.yaml")
 	require.NoError(t, os.MkdirAll(filepath.Dir(clusterFile), 0o700))
 	require.NoError(t, os.WriteFile(clusterFile, fmt.Appendf(nil, `
 name: test
