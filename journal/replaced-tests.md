@@ -80,7 +80,7 @@ One model reviewer read the changes up to 01081dc, and another the rest, up to 6
 
 | Test | Verdict |
 |---|---|
-| `TestRangeDeletion`, the fixtures of the free-space tests | Restored. The first demands compacted revisions inside the deletion and accepts no others. The fixtures run with compactions; see [N261](bugs/N261-leader-floods-a-full-follower.md). |
+| `TestRangeDeletion`, the fixtures of the free-space tests | Restored. The first now demands `compacted` for each revision inside the deletion, also the one just before the response's, which used to read as empty. That is a known issue, and the test has an expected failure for it. The fixtures run with compactions; see [N261](bugs/N261-leader-floods-a-full-follower.md). |
 | The oracle's other exemptions for range deletes | A delete needs a commit, and a commit or a hidden revision needs a request. Four new cases of `TestCheck` show that it reports violations. |
 | `TestDeletionOfAReplicaKeepsItsDivergedDatabase` (4296164) | Its former input must now delete nothing, which `TestStateThatNeverCreatedAShardDeletesNoReplica` demands. |
 | Tests that left `known_issues_test.go`, `liveness_issues_test.go` and `witness_quorum_test.go`, `TestCopiedDirectory...` | Each scenario remains, as an ordinary test or an expected failure. |
@@ -91,7 +91,7 @@ One model reviewer read the changes up to 01081dc, and another the rest, up to 6
 
 ## Changes since 060cf46
 
-A model reviewer read the changes up to d068b02. None needed restoring.
+A model reviewer read the changes up to d068b02, and restored none. `TestProxyHasNoUploadLimit` was corrected later.
 
 ### Weaker than before
 
@@ -101,17 +101,18 @@ A model reviewer read the changes up to d068b02. None needed restoring.
 | `TestUnwitnessedRollbackKeepsTheIntactCopy` | Nothing, but it no longer meets a first history with the higher term. | Its assertions are unchanged, and were wrong for that case, in which the intact replica wins. No test was added for that case. |
 | `TestLateFillAfterALostMajorityIsRefusedInFormatVersion3` (removed), `format_3_fill.py`, `fill-beside-nodes-of-v0.3.0.py` | A fill that is refused until `kshard finish-upgrade`. | 90408dd was undone. The test file is as before it, and `TestFillFinishesInFormatVersion3` expects the failure. |
 | The two tests of 90954d0 (removed), `plan-drops-deletion-of-lost-shard.py` | A fill that restores the lost shard's part of a committed range delete, if the plan names it. | That commit was undone, because it [lost live objects](bugs/N341-fill-omits-restored-objects.md). No test expects the former outcome. |
+| `TestProxyHasNoUploadLimit` (a358264) | It no longer covered a proxy that never reads, because `startIncompletePuts` began to answer PINGs. The review took that for setup. | Only for HAProxy, whose writes [must wait for that answer](bugs/N321-haproxy-makes-clients-resend-applied-writes.md): the test demands that it holds no memory until it reads, and the former result afterward. A new case demands that result of an nginx that never reads. The clients of the other upload tests read nothing again. |
 
 ### As strict, or stricter
 
 | Test | Verdict |
 |---|---|
-| `TestRangeDeletion` | It no longer reads the revision before the response's as empty, but as compacted. Each revision now has exactly one accepted result. |
+| `TestRangeDeletion` | It no longer reads the revision before the response's as empty, but as compacted. Each revision now has exactly one accepted result. Since 10cbbfa, that error is also an expected failure. |
 | The oracle's range deletes | Stricter: the range must be empty at each response's revision. |
 | `TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained` | The case of a missed term is now an expected failure with the same demanded outcome. |
 | `TestLostLargeWriteIsRepeatedOnceALaterOneIsAnswered` | It has the trigger of a removed test of this range, whose demand contradicted N218. |
 | `TestLongRangeDeletionsOnSeveralShardsStarveNoList`, `TestPendingOverrideIsPartOfEachWriteQuorum`, `TestStatusDoesNotTakeADistantFollowerForALaggingOne`, `writePartialBackup`, `startProxy` | Extracted helpers, with the same inputs and checks. |
-| `startIncompletePuts`, `testStore.runWriter`, `splitType`, `check-record.py`, `repeated-plan-keeps-old-floor.py` | Setup or additions only. Only golden files of format 5 changed. |
+| `testStore.runWriter`, `splitType`, `check-record.py`, `repeated-plan-keeps-old-floor.py` | Setup or additions only. Only golden files of format 5 changed. |
 | `TestLateCopyOfACallWithoutEffectChangesNothing` | Its second call begins after the first, which would now supersede it. The checks are the same. |
 
 ## Changes since d068b02

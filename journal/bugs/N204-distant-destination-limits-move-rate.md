@@ -15,7 +15,7 @@
 - **Wrong guess:** that the limit of bytes sufficed. The test passed with it alone, but real processes copied 3.2 MiB/s at 0.4 s.
 - **Cost:** with distant followers, the destination's own writes can wait behind 8 MiB.
 - **What remains:** one connection carries about 2.3 MiB for each round trip with the default buffer, which is below the minimum from about 0.6 s.
-  It has no small fix: `net.core.wmem_max` limits `SO_SNDBUF` to about 0.2 MiB by default, and several connections to a peer would reorder Raft's messages.
+  It has no small fix: on many systems `net.core.wmem_max` limits `SO_SNDBUF` to less than the automatic size, and several connections to a peer would reorder Raft's messages.
 - **Test:** `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate` fails without the fix.
   `TestKnownIssueDefaultSendBufferLimitsTheCopyRate` is the expected failure for the rest. It models the measured 2.3 MiB in simulated time, and 32 MiB take 31 s instead of at most 12.8 s.
   `TestDocumentedSendBufferAllowsTheMinimumCopyRate` is its control. The first model reordered queued messages, so the move did not end.
