@@ -49,29 +49,37 @@ func NewClient(endpoints []string, tlsConfig *tls.Config) (*Client, error) {
 func (c *Client) Close() { c.selector.closeConnections() }
 
 // Call invokes method and stores the reply in result, unless that is nil. While the cluster is
-// unavailable it retries on each working endpoint in turn, until ctx ends.
+// unavailable it retries on each working endpoint in turn, until ctx ends. It repeats a call that a later
+// command has superseded, which shows the catalog that the client still runs.
 func (c *Client) Call(ctx context.Context, method string, body, result any) error {
-	id, err := c.createCallID(ctx, method)
+	id, err := c.createCallID(ctx, method, body)
 	if err != nil {
 		return err
 	}
-	payload, err := EncodeCall(id, method, body)
-	if err != nil {
-		return err
+	for {
+		payload, err := EncodeCall(id, method, body)
+		if err != nil {
+			return err
+		}
+		err = c.Invoke(ctx, FullMethod, payload, func(reply []byte) error { return DecodeResponse(reply, result) })
+		if id.Token, id.CatalogVersion = createToken(), GetRefusalVersion(err); id.CatalogVersion == 0 {
+			return err
+		}
 	}
-	return c.Invoke(ctx, FullMethod, payload, func(reply []byte) error { return DecodeResponse(reply, result) })
 }
 
+func createToken() uint64 { return rand.Uint64() | 1 }
+
 // createCallID returns the zero ID for a read-only method, or if the controller is of a release without IDs.
-func (c *Client) createCallID(ctx context.Context, method string) (CallID, error) {
+func (c *Client) createCallID(ctx context.Context, method string, body any) (CallID, error) {
 	if slices.Contains(readOnlyMethods, method) {
 		return CallID{}, nil
 	}
 	var progress Progress
-	if err := c.Call(ctx, MethodProgress, Goal{}, &progress); err != nil || progress.CatalogVersion == 0 {
+	if err := c.Call(ctx, MethodProgress, Goal{NeedsStartVersion: NeedsStartVersion(method, body)}, &progress); err != nil || progress.CatalogVersion == 0 {
 		return CallID{}, err
 	}
-	return CallID{Token: rand.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, nil
+	return CallID{Token: createToken(), CatalogVersion: progress.CatalogVersion, StartVersion: progress.StartVersion}, nil
 }
 
 // Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries

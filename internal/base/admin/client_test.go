@@ -161,6 +161,25 @@ func TestRetriesOfACallShareOneID(t *testing.T) {
 	require.NotEqual(t, first, <-ids)
 }
 
+func TestSupersededCallIsRepeatedWithItsStartVersion(t *testing.T) {
+	ids := make(chan CallID, 2)
+	client := newTestClient(t, startGateway(t, func(request Request) (any, error) {
+		if request.Method != MethodProgress {
+			if ids <- request.Call; len(ids) == 1 {
+				return nil, MarkSuperseded(errors.New("superseded"), 9)
+			}
+		} else if string(request.Body) != `{"needs_start_version":true}` {
+			return Progress{CatalogVersion: 7}, nil
+		}
+		return Progress{CatalogVersion: 7, StartVersion: 6}, nil
+	}))
+	require.NoError(t, client.Call(t.Context(), MethodSetBalancer, BalancerRequest{}, nil))
+	first, second := <-ids, <-ids
+	require.NotEqual(t, first.Token, second.Token)
+	require.Equal(t, CallID{Token: first.Token, CatalogVersion: 7, StartVersion: 6}, first)
+	require.Equal(t, CallID{Token: second.Token, CatalogVersion: 9, StartVersion: 6}, second)
+}
+
 func TestConnectedTimeoutRunsWhileCallsAreRefused(t *testing.T) {
 	const endpointCount, callerCount = 16, 8
 	var endpoints []string

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -29,6 +30,12 @@ const (
 
 // readOnlyMethods need no CallID. Every other method gets one, also a future one.
 var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop}
+
+// NeedsStartVersion reports whether a late call of method with body could revert a later command.
+func NeedsStartVersion(method string, body any) bool {
+	methods := []string{MethodSplit, MethodMove, MethodCancel, MethodRemoveShard, MethodDrainNode, MethodSetRule, MethodClearRules, MethodSetBalancer, MethodSettings}
+	return slices.Contains(methods, method) && body != SettingsRequest{}
+}
 
 // StatusRequest selects the detail of a Status.
 type StatusRequest struct {
@@ -165,6 +172,8 @@ type Goal struct {
 	RemovedNode domain.NodeID `json:"removed_node,omitempty"`
 	// GatewayCatalogVersion has reached every live gateway.
 	GatewayCatalogVersion uint64 `json:"gateway_catalog_version,omitempty"`
+	// NeedsStartVersion makes a ping request Progress.StartVersion.
+	NeedsStartVersion bool `json:"needs_start_version,omitempty"`
 	// Warnings describe what the operator may not expect of the command.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -179,4 +188,6 @@ type Progress struct {
 	Obstacles []string `json:"obstacles,omitempty"`
 	// CatalogVersion is the current one. It answers the zero Goal, which is a client's ping.
 	CatalogVersion uint64 `json:"catalog_version,omitempty"`
+	// StartVersion is a catalog version that the ping has created. It is zero before format version 5.
+	StartVersion uint64 `json:"start_version,omitempty"`
 }

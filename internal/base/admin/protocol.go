@@ -43,6 +43,9 @@ type CallID struct {
 	Token uint64 `json:"token"`
 	// CatalogVersion dates from before the first copy.
 	CatalogVersion uint64 `json:"catalog_version"`
+	// StartVersion is Progress.StartVersion. Once the call has applied, the catalog refuses the calls with a lower
+	// CatalogVersion that could revert it. The repetition of a superseded call keeps its StartVersion.
+	StartVersion uint64 `json:"start_version,omitempty"`
 }
 
 // Response is the reply to an admin call. Error is empty on success.
@@ -51,6 +54,8 @@ type Response struct {
 	Error string          `json:"error,omitempty"`
 	// IsRetryable marks an Error that a later identical call may not get.
 	IsRetryable bool `json:"is_retryable,omitempty"`
+	// RefusalVersion is not zero if a later command has superseded the call. It is CallID.CatalogVersion for a repetition.
+	RefusalVersion uint64 `json:"refusal_version,omitempty"`
 }
 
 // ErrUnavailable marks a failure after which the same call may succeed.
@@ -93,7 +98,7 @@ func EncodeResponse(body any, err error) []byte {
 		response.Body, err = json.Marshal(body)
 	}
 	if err != nil {
-		response = Response{Error: err.Error(), IsRetryable: errors.Is(err, ErrUnavailable)}
+		response = Response{Error: err.Error(), IsRetryable: errors.Is(err, ErrUnavailable), RefusalVersion: GetRefusalVersion(err)}
 	}
 	payload, _ := json.Marshal(response) // Body is valid JSON, so this cannot fail.
 	return payload
@@ -106,7 +111,7 @@ func DecodeResponse(payload []byte, result any) error {
 		return fmt.Errorf("malformed admin response: %w", err)
 	}
 	if response.Error != "" {
-		return remoteError{message: response.Error, isRetryable: response.IsRetryable}
+		return remoteError{message: response.Error, isRetryable: response.IsRetryable, refusalVersion: response.RefusalVersion}
 	}
 	if result == nil {
 		return nil
@@ -120,9 +125,21 @@ func DecodeResponse(payload []byte, result any) error {
 // MarkRetryable returns an error with the text of err that matches ErrUnavailable.
 func MarkRetryable(err error) error { return remoteError{message: err.Error(), isRetryable: true} }
 
+// MarkSuperseded returns an error with the text of err that carries Response.RefusalVersion.
+func MarkSuperseded(err error, refusalVersion uint64) error {
+	return remoteError{message: err.Error(), refusalVersion: refusalVersion}
+}
+
+// GetRefusalVersion returns the Response.RefusalVersion of err, or zero.
+func GetRefusalVersion(err error) uint64 {
+	remote, _ := errors.AsType[remoteError](err)
+	return remote.refusalVersion
+}
+
 type remoteError struct {
-	message     string
-	isRetryable bool
+	message        string
+	isRetryable    bool
+	refusalVersion uint64
 }
 
 func (e remoteError) Error() string { return e.message }

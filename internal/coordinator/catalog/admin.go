@@ -36,11 +36,11 @@ func (c *Client) CallAdmin(task *eventloop.Task, method string, body []byte, tim
 }
 
 // CallFencedAdmin is CallAdmin for a call whose copies share token, and all follow the catalog version since.
-// No copy changes the catalog after one of them has been answered.
-func (c *Client) CallFencedAdmin(task *eventloop.Task, token, since uint64, method string, body []byte, timeout time.Duration) ([]byte, error) {
+// No copy changes the catalog after one of them has been answered. startVersion is from CreateStartVersion, or zero.
+func (c *Client) CallFencedAdmin(task *eventloop.Task, token, since, startVersion uint64, method string, body []byte, timeout time.Duration) ([]byte, error) {
 	from := c.getPosition()
 	from.Version = min(from.Version, since)
-	return c.sendAdminRequest(task, &adminRequest{position: from, ID: getFenceID(token), Method: method, Body: body}, timeout)
+	return c.sendAdminRequest(task, &adminRequest{position: from, ID: getFenceID(token), Method: method, Body: body, StartVersion: startVersion, ClientVersion: since}, timeout)
 }
 
 func (c *Client) sendAdminRequest(task *eventloop.Task, request *adminRequest, timeout time.Duration) ([]byte, error) {
@@ -49,7 +49,10 @@ func (c *Client) sendAdminRequest(task *eventloop.Task, request *adminRequest, t
 		return nil, err
 	}
 	c.applyDelta(&reply.Delta)
-	return reply.Body, reply.Outcome.getError()
+	if err = reply.Outcome.getError(); errors.Is(err, ErrSuperseded) {
+		err = SupersededError{RefusalVersion: reply.Outcome.Version}
+	}
+	return reply.Body, err
 }
 
 func (c *Client) handleAdmin(caller eventloop.Caller, request *adminRequest) {
@@ -76,13 +79,18 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 	var body []byte
 	err := newError(ErrInvalid, "node %d leads the catalog but has no handler for admin method %q", c.loop.ID, request.Method)
 	if c.adminHandler != nil && request.isFenced() {
-		body, err = c.runFencedCall(task, request)
+		fenced := &fencedRequest{adminRequest: request}
+		body, err = c.runFencedCall(task, fenced)
+		l.leaveAdminScope(fenced.fence, err)
 	} else if c.adminHandler != nil {
 		body, err = c.adminHandler(task, request.Method, request.Body)
 	}
 	call.reply = &adminReply{
 		Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err),
 		Body: body, Delta: l.machine.publisher.buildDelta(call.from),
+	}
+	if errors.Is(err, ErrSuperseded) {
+		call.reply.Outcome.Version = c.view.GetState().Version
 	}
 	c.loop.Reply(call.caller, call.reply)
 	lifetime := adminReplyLifetime

@@ -20,6 +20,13 @@ func getFenceID(token uint64) domain.RequestID { return domain.RequestID{Session
 
 func (m *adminRequest) isFenced() bool { return m.ID == getFenceID(m.ID.Session) }
 
+// fencedRequest is a request whose handler is running.
+type fencedRequest struct {
+	*adminRequest
+	// fence is zero before EnterAdminScope.
+	fence scopeFence
+}
+
 // finishAdminCall applies Commands atomically. Its outcome is the reply of a fenced call.
 type finishAdminCall struct {
 	_            struct{} `since:"5"`
@@ -49,11 +56,11 @@ func (c *Client) newProposal(task *eventloop.Task, name string, body []byte) pro
 		hash.Write(append([]byte(name), body...))
 		id.Number = max(hash.Sum64(), 1)
 	}
-	return proposal{ID: id, Since: request.Version, Name: name, Body: body}
+	return proposal{ID: id, Since: request.Version, Name: name, Body: body, Fence: request.fence}
 }
 
 // runFencedCall returns the result of the first copy of request that has finished.
-func (c *Client) runFencedCall(task *eventloop.Task, request *adminRequest) (reply []byte, err error) {
+func (c *Client) runFencedCall(task *eventloop.Task, request *fencedRequest) (reply []byte, err error) {
 	c.fencedRequests[task] = request
 	defer delete(c.fencedRequests, task)
 	if c.view.GetState().GetFormatVersion() < codec.Version5 {

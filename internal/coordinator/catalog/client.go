@@ -102,7 +102,7 @@ type Client struct {
 	leadershipListeners []func(bool)
 	adminHandler        AdminHandler
 	// fencedRequests holds the request of each task that runs a fenced admin call.
-	fencedRequests map[*eventloop.Task]*adminRequest
+	fencedRequests map[*eventloop.Task]*fencedRequest
 }
 
 // NewClient starts the node's client, which publishes every state that it learns to view. With a
@@ -115,7 +115,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 	}
 	c := &Client{loop: loop, view: view, options: options, startTime: loop.GetTime(), lastRequestID: domain.RequestID{Session: loop.Random.Uint64()}}
 	c.bootstrapper = bootstrapper{loop: loop, options: &c.options, startTime: c.startTime, changed: &c.changed, client: c}
-	c.triggerPublish, c.fencedRequests = loop.NewTrigger(c.publishLocalState), map[*eventloop.Task]*adminRequest{}
+	c.triggerPublish, c.fencedRequests = loop.NewTrigger(c.publishLocalState), map[*eventloop.Task]*fencedRequest{}
 	if options.Host != nil {
 		if err := c.loadMembership(); err != nil {
 			return nil, err

@@ -23,10 +23,12 @@ var (
 	ErrConflict = errors.New("conflict with the catalog's state")
 	// ErrAlreadyCompacted means that an earlier compaction covers the revision.
 	ErrAlreadyCompacted = errors.New("revision is already compacted")
+	// ErrSuperseded means that a command of a conflicting AdminScope has started after the admin call, and has applied.
+	ErrSuperseded = errors.New("a later admin command has changed the same object; check its result, and repeat this one")
 )
 
 // errorKinds gives each error its code in messages and on disk: the index. Only append to it.
-var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted}
+var errorKinds = []error{nil, ErrUnavailable, ErrInvalid, ErrConflict, ErrAlreadyCompacted, ErrSuperseded}
 
 // commandError is an error of one of the errorKinds with a specific message.
 type commandError struct {
@@ -78,7 +80,7 @@ var commandTypes = []Command{
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, SetWitnesses{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{}, StartDeletion{}, DecideDeletion{}, FinishDeletion{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
-	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, reserveLeases{},
+	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, CreateStartVersion{}, reserveLeases{},
 }
 
 func getCommandName(command Command) string {

@@ -55,12 +55,16 @@ type leader struct {
 	proposals    map[domain.RequestID]pendingCall
 	adminCalls   map[domain.RequestID]*adminCall
 	heartbeats   map[domain.NodeID]heartbeat
+	// repetitions is keyed by start version.
+	repetitions     map[uint64]*pendingRepetition
+	repetitionEnded eventloop.Signal
 }
 
 func newLeader(m *machine) *leader {
 	l := &leader{
 		client: m.client, machine: m, startTime: m.client.loop.GetTime(), startElapsed: m.timeline.Elapsed + m.client.loop.GetTime() - m.timelineTime,
 		proposals: map[domain.RequestID]pendingCall{}, adminCalls: map[domain.RequestID]*adminCall{}, heartbeats: map[domain.NodeID]heartbeat{},
+		repetitions: map[uint64]*pendingRepetition{},
 	}
 	if m.publisher.state.Version == 0 {
 		l.tasks = append(l.tasks, m.client.loop.StartTask(l.proposeFounding))

@@ -130,6 +130,7 @@ type proposal struct {
 	Since uint64
 	Name  string
 	Body  []byte
+	Fence scopeFence
 }
 
 // Code implements codec.Coder.
@@ -138,6 +139,7 @@ func (m *proposal) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Since)
 	c.CodeString(&m.Name)
 	c.CodeBytes(&m.Body)
+	m.Fence.Code(c)
 }
 
 // executeRequest asks the catalog leader to commit a command.
@@ -278,6 +280,8 @@ type adminRequest struct {
 	ID     domain.RequestID
 	Method string
 	Body   []byte
+	// StartVersion and ClientVersion are those of scopeFence. They are zero before format version 5.
+	StartVersion, ClientVersion uint64
 }
 
 // Code implements codec.Coder.
@@ -286,6 +290,10 @@ func (m *adminRequest) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.CodeString(&m.Method)
 	c.CodeBytes(&m.Body)
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.StartVersion)
+		codec.CodeInt(c, &m.ClientVersion)
+	}
 }
 
 // GetKind implements wire.Message.

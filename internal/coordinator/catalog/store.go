@@ -67,6 +67,8 @@ type receipt struct {
 	Index   uint64
 	ID      domain.RequestID
 	Outcome outcome
+	// Fence is that of the proposal, or zero if Outcome is an error.
+	Fence scopeFence
 }
 
 // Code implements codec.Coder.
@@ -74,6 +76,7 @@ func (m *receipt) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Index)
 	m.ID.Code(c)
 	m.Outcome.Code(c)
+	m.Fence.Code(c)
 }
 
 func (m *receipt) encodeKey() []byte {
@@ -165,9 +168,9 @@ func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*app
 	} else if hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version {
 		entry.outcome = newErrorOutcome(newError(ErrUnavailable, "%s began at catalog version %d, which is too old; retry it", request.Name, request.Since))
 	} else {
-		s.applyCommand(batch, command, entry)
+		s.applyCommand(batch, &request, command, entry)
 		if hasID {
-			s.addReceipt(batch, index, entry)
+			s.addReceipt(batch, index, request.Fence, entry)
 		}
 	}
 	writeRecords(batch, entry.records)
@@ -189,8 +192,11 @@ func writeRecords(batch *engine.Batch, records []record) {
 	}
 }
 
-func (s *store) applyCommand(batch *engine.Batch, command Command, entry *appliedEntry) {
+func (s *store) applyCommand(batch *engine.Batch, request *proposal, command Command, entry *appliedEntry) {
 	t, records, refusal := runCommand(s.state, s.timeline, command)
+	if s.isSuperseded(request, command) {
+		refusal = ErrSuperseded
+	}
 	if refusal != nil {
 		entry.outcome = newErrorOutcome(refusal)
 		entry.outcome.Version = s.state.Version
@@ -198,6 +204,8 @@ func (s *store) applyCommand(batch *engine.Batch, command Command, entry *applie
 	}
 	if entry.records = records; len(records) > 0 {
 		s.state = &t.State
+	} else if _, needsVersion := command.(CreateStartVersion); needsVersion {
+		s.advanceVersion(entry)
 	}
 	entry.outcome, entry.process = outcome{Version: s.state.Version, Value: t.value, AdminReply: t.adminReply}, t.process
 	if t.timeline.Elapsed == s.timeline.Elapsed && len(t.timeline.Samples) == len(s.timeline.Samples) {
@@ -207,8 +215,11 @@ func (s *store) applyCommand(batch *engine.Batch, command Command, entry *applie
 	batch.Set([]byte{prefixTimeline}, encodeVersioned(&s.timeline))
 }
 
-func (s *store) addReceipt(batch *engine.Batch, index uint64, entry *appliedEntry) {
+func (s *store) addReceipt(batch *engine.Batch, index uint64, fence scopeFence, entry *appliedEntry) {
 	added := receipt{Index: index, ID: entry.id, Outcome: entry.outcome}
+	if entry.outcome.getError() == nil {
+		added.Fence = fence
+	}
 	s.receipts, s.outcomes[added.ID] = append(s.receipts, added), added.Outcome
 	batch.Set(added.encodeKey(), encodeVersioned(&added))
 	s.replyBytes += len(added.Outcome.AdminReply)

@@ -24,12 +24,14 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 	request, err := admin.DecodeRequest(payload)
 	var body json.RawMessage
 	if err == nil && request.Call.Token != 0 {
-		body, err = client.CallFencedAdmin(task, request.Call.Token, request.Call.CatalogVersion, request.Method, request.Body, forwardTimeout)
+		body, err = client.CallFencedAdmin(task, request.Call.Token, request.Call.CatalogVersion, request.Call.StartVersion, request.Method, request.Body, forwardTimeout)
 	} else if err == nil {
 		body, err = client.CallAdmin(task, request.Method, request.Body, forwardTimeout)
 	}
 	if errors.Is(err, catalog.ErrUnavailable) {
 		err = admin.MarkRetryable(err)
+	} else if refusal, isSuperseded := errors.AsType[catalog.SupersededError](err); isSuperseded {
+		err = admin.MarkSuperseded(err, refusal.RefusalVersion)
 	}
 	task.RunInBackground(func() { payload = admin.EncodeResponse(body, err) })
 	return payload

@@ -59,6 +59,7 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 
 // removeShard takes the shard out of every rule and marks it as draining.
 func (c *adminController) removeShard(task *eventloop.Task, request admin.ShardRequest) (admin.Goal, error) {
+	c.Catalog.EnterAdminScope(task, newShardScope(request.Shard))
 	state, goal := c.View.GetState(), admin.Goal{RemovedShard: request.Shard}
 	if replaced := state.FindReplacement(request.Shard); replaced != nil {
 		return goal, fmt.Errorf("shard %d does not exist, because shard %d has replaced it", request.Shard, replaced.Successor)
@@ -93,6 +94,7 @@ func visitHostedReplicas(state *cluster.State, node domain.NodeID, visit func(cl
 }
 
 func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+	c.Catalog.EnterAdminScope(task, newNodeScope(request.Node))
 	state := c.View.GetState()
 	node, err := findNode(state, request.Node)
 	if err != nil {

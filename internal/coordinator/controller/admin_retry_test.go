@@ -20,10 +20,14 @@ func (c *testCluster) prepareCall(method string, request any) func(reply any) er
 	return c.prepareDelivery(c.encodeCall(method, request))
 }
 
-func (c *testCluster) encodeCall(method string, request any) []byte {
+func (c *testCluster) createCallID(method string, request any) admin.CallID {
 	var progress admin.Progress
-	require.NoError(c.t, c.callAdmin(admin.MethodProgress, admin.Goal{}, &progress))
-	payload, err := admin.EncodeCall(admin.CallID{Token: c.Random.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, method, request)
+	require.NoError(c.t, c.callAdmin(admin.MethodProgress, admin.Goal{NeedsStartVersion: admin.NeedsStartVersion(method, request)}, &progress))
+	return admin.CallID{Token: c.Random.Uint64() | 1, CatalogVersion: progress.CatalogVersion, StartVersion: progress.StartVersion}
+}
+
+func (c *testCluster) encodeCall(method string, request any) []byte {
+	payload, err := admin.EncodeCall(c.createCallID(method, request), method, request)
 	require.NoError(c.t, err)
 	return payload
 }
@@ -105,12 +109,23 @@ func deliverAbandonedCalls(t *testing.T, version codec.Version) error {
 	return nil
 }
 
-func TestKnownIssueAbandonedCallRevertsALaterCall(t *testing.T) {
-	for _, version := range []codec.Version{codec.Version4, codec.Version5} {
-		t.Run(fmt.Sprintf("format %d", version), func(t *testing.T) {
-			knownissue.ExpectFailure(t, deliverAbandonedCalls(t, version), "MinRetention is 1s and IsDraining is true")
-		})
-	}
+func TestAbandonedCallDoesNotRevertALaterCall(t *testing.T) {
+	require.NoError(t, deliverAbandonedCalls(t, codec.Version5))
+}
+
+func TestKnownIssueAbandonedCallRevertsALaterCallInFormat4(t *testing.T) {
+	knownissue.ExpectFailure(t, deliverAbandonedCalls(t, codec.Version4), "MinRetention is 1s and IsDraining is true")
+}
+
+// The program of v0.4.0 sends no CallID, so nothing dates its call.
+func TestKnownIssueAbandonedCallWithoutIDRevertsALaterCall(t *testing.T) {
+	c := startCluster(t, 1, 4)
+	payload, err := admin.EncodeRequest(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
+	require.NoError(t, err)
+	var goal admin.Goal
+	require.NoError(t, c.prepareCall(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})(&goal))
+	require.NoError(t, c.prepareDelivery(payload)(nil))
+	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodProgress, goal, nil), "was cancelled")
 }
 
 // A call that needs a repetition after each other call never finishes beside a loop of commands.

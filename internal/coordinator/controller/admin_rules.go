@@ -24,6 +24,7 @@ func (c *adminController) setRule(task *eventloop.Task, request admin.SetRuleReq
 	if err != nil {
 		return admin.Goal{}, err
 	}
+	c.Catalog.EnterAdminScope(task, c.newRuleScope(span, request.Shards...))
 	rule := cluster.PlacementRule{Prefix: span.Start, End: span.End}
 	switch request.Kind {
 	case admin.RulePin, admin.RuleReserve:
@@ -106,6 +107,7 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 			return nil, err
 		}
 	}
+	c.Catalog.EnterAdminScope(task, c.newRuleScope(span))
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state, command := c.View.GetState(), catalog.ReplaceRules{Span: span}
@@ -121,11 +123,15 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 	return cleared, c.Catalog.ExecuteWithReply(task, cleared, command)
 }
 
-func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelRequest) (admin.CancelReply, error) {
+func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelRequest) (reply admin.CancelReply, err error) {
+	scope, err := c.newCancelScope(request)
+	if err != nil {
+		return reply, err
+	}
+	c.Catalog.EnterAdminScope(task, scope)
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
-	var reply admin.CancelReply
 	var commands []catalog.Command
 	addCommand := func(command catalog.Command, format string, arguments ...any) {
 		commands, reply.Cancelled = append(commands, command), append(reply.Cancelled, fmt.Sprintf(format, arguments...))
@@ -133,10 +139,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 	isAffected := func(cluster.Move) bool { return false }
 	switch {
 	case request.Target != nil:
-		span, err := c.resolveTarget(*request.Target)
-		if err != nil {
-			return reply, err
-		}
+		span := scope.Span
 		var reservedShards []domain.ShardID
 		for _, rule := range describeRules(state) {
 			if rule.Overlaps(span) && !rule.IsSatisfied {
@@ -157,15 +160,20 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		addCommand(catalog.SetShardDraining{Shard: shard.ID}, "the removal of shard %d", shard.ID)
 		isAffected = func(move cluster.Move) bool { return move.Source == shard.ID }
 	default:
-		node, err := findNode(state, request.Node)
-		if err != nil {
+		var node *cluster.Node
+		if node, err = findNode(state, request.Node); err != nil {
 			return reply, err
 		}
 		if node.IsDraining {
 			addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
 		}
-		if c.nodes.getFailures(*node).Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
+		if failures := c.nodes.getFailures(*node); failures.Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
 			c.nodes.forgetFailures(node.ID)
+			defer func() {
+				if errors.Is(err, catalog.ErrSuperseded) {
+					c.nodes.failures[node.ID] = failures
+				}
+			}()
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
 			if c.loop.IsVersionActive(codec.Version4) {
 				commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
@@ -178,7 +186,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 			continue
 		}
 		// The abort loses to a commit that reaches the catalog first.
-		if _, err := c.Catalog.Execute(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}); errors.Is(err, catalog.ErrUnavailable) {
+		if _, err := c.Catalog.Execute(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}); errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrSuperseded) {
 			return reply, err
 		} else if err == nil {
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("move %d of %v to shard %d", move.ID, move.Span, move.Destination))

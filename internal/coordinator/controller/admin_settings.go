@@ -10,11 +10,13 @@ import (
 )
 
 func (c *adminController) setBalancer(task *eventloop.Task, request admin.BalancerRequest) (struct{}, error) {
+	c.Catalog.EnterAdminScope(task, balancerScope)
 	return struct{}{}, c.executeCommands(task, catalog.UpdateSettings{IsBalancerEnabled: &request.IsEnabled})
 }
 
 func (c *adminController) updateSettings(task *eventloop.Task, request admin.SettingsRequest) (admin.Settings, error) {
 	if request != (admin.SettingsRequest{}) {
+		c.Catalog.EnterAdminScope(task, settingsScope)
 		command := catalog.UpdateSettings{ReplicaCount: request.ReplicaCount, MinRetention: request.MinRetention, MaxHistoryAge: request.MaxHistoryAge}
 		if err := c.executeCommands(task, command); err != nil {
 			return admin.Settings{}, err

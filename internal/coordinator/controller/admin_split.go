@@ -24,6 +24,8 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	if err != nil {
 		return admin.Goal{}, err
 	}
+	// The parts may go to any shard.
+	c.Catalog.EnterAdminScope(task, c.newRuleScope(span, c.View.GetState().ListGeneralShards(nil)...))
 	c.groups.probeGroups(task, listDataShards(c.View.GetState()))
 	boundaries, err := c.selectBoundaries(task, span, request)
 	if err != nil {

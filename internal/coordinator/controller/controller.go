@@ -41,6 +41,7 @@ import (
 type Catalog interface {
 	AddLeadershipListener(listener func(isLeader bool))
 	SetAdminHandler(handler catalog.AdminHandler)
+	EnterAdminScope(task *eventloop.Task, scope catalog.AdminScope)
 	Execute(task *eventloop.Task, command catalog.Command) (catalog.Result, error)
 	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalog.Command) error
 	GetContact(node domain.NodeID) catalog.Contact

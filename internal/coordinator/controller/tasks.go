@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -34,10 +35,16 @@ func (s *taskSet[Key]) synchronize(loop *eventloop.Loop, keys []Key, body func(*
 type taskLock struct {
 	isHeld   bool
 	released eventloop.Signal
+	// waiters get the lock in order. An admin call that overtook earlier ones would supersede them.
+	waiters []*eventloop.Task
 }
 
 func (l *taskLock) acquire(task *eventloop.Task) {
-	for l.isHeld {
+	l.waiters = append(l.waiters, task)
+	defer func() {
+		l.waiters = slices.DeleteFunc(l.waiters, func(waiter *eventloop.Task) bool { return waiter == task })
+	}()
+	for l.isHeld || l.waiters[0] != task {
 		l.released.Wait(task, reconcileInterval)
 	}
 	l.isHeld = true
