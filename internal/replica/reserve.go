@@ -43,10 +43,12 @@ type reserveBudget struct {
 	buckets map[updateClass]flowcontrol.TokenBucket
 }
 
-// chargeUpdate reports whether write requires an existing key and is within the budget of its class.
+// chargeUpdate reports whether write requires an unchanged key and is within the budget of its class.
+// The wire.CompareLastChange of an undo also holds for an absent key, which enqueueUnlessGrowing refuses.
 func (b *reserveBudget) chargeUpdate(group *raftgroup.Group, write *wire.Write) bool {
 	if !slices.ContainsFunc(write.Compares, func(compare wire.Compare) bool {
-		return compare.Field == wire.CompareModRevision && compare.Operator == wire.OperatorEqual && compare.Operand > 0
+		return compare.Field == wire.CompareLastChange ||
+			compare.Field == wire.CompareModRevision && compare.Operator == wire.OperatorEqual && compare.Operand > 0
 	}) {
 		return false
 	}
@@ -81,13 +83,13 @@ func (l *leader) needsReserve(write *wire.Write) bool {
 	return write.Mutation == wire.MutationPut && !write.IsRetry && write.Key != keyspace.CompactionKey && l.group.IsNearFull()
 }
 
-// enqueueUnlessGrowing refuses an update that exceeds maxGrowthBytes. If the key changes after the read,
-// the update's compare fails.
+// enqueueUnlessGrowing refuses a creation, and an update that exceeds maxGrowthBytes. If the key changes after
+// the read, the update's compare fails.
 func (l *leader) enqueueUnlessGrowing(update *attempt) {
 	write, revision, isGrowing := update.write, l.closed, false
 	l.readInBackground(func() error {
 		previous, err := l.store.Get(write.Key, revision)
-		isGrowing = len(write.Value) > len(previous.Value)+maxGrowthBytes && evaluateCompares(write.Compares, &previous)
+		isGrowing = (!previous.IsLive() || len(write.Value) > len(previous.Value)+maxGrowthBytes) && evaluateCompares(write.Compares, &previous)
 		if errors.Is(err, mvcc.ErrCompacted) {
 			return nil
 		}

@@ -5,16 +5,31 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
+
+// fillStorageDisks leaves freeBytes on each storage node, and waits until a shard is nearly full.
+func (c *testCluster) fillStorageDisks(freeBytes int64) {
+	// The nodes return the space of their logs during the first seconds.
+	for range 3 {
+		for _, n := range c.listNodes(storageRole) {
+			n.disk.fillSpace(freeBytes)
+		}
+		time.Sleep(time.Second)
+	}
+	c.waitForProblem("is nearly full and refuses growth")
+}
 
 func TestKubernetesDeletesAndRenewsLeasesOnNearFullDisks(t *testing.T) {
 	const diskBytes, namespace, noSpace = 512 << 20, "near-full", "database space exceeded"
@@ -33,14 +48,7 @@ func TestKubernetesDeletesAndRenewsLeasesOnNearFullDisks(t *testing.T) {
 	_, err := configMaps.Create(ctx, newConfigMap(500_000), metav1.CreateOptions{})
 	require.NoError(t, err)
 
-	// The nodes return the space of their logs during the first seconds.
-	for range 3 {
-		for _, n := range c.listNodes(storageRole) {
-			n.disk.fillSpace(diskBytes / 10)
-		}
-		time.Sleep(time.Second)
-	}
-	c.waitForProblem("is nearly full and refuses growth")
+	c.fillStorageDisks(diskBytes / 10)
 	_, err = configMaps.Create(ctx, &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: "new"}}, metav1.CreateOptions{})
 	require.ErrorContains(t, err, noSpace)
 	_, err = configMaps.Update(ctx, newConfigMap(600_000), metav1.UpdateOptions{})
@@ -67,4 +75,31 @@ func TestKubernetesDeletesAndRenewsLeasesOnNearFullDisks(t *testing.T) {
 		return nil
 	})
 	c.waitForProblem("is nearly full and refuses growth")
+}
+
+func TestNearFullShardAcceptsOnlyTheUpdatesOfAnUndo(t *testing.T) {
+	const diskBytes, prefix = 512 << 20, "/registry/configmaps/default/"
+	const updatedKey, shrunkKey, deletedKey = prefix + "updated", prefix + "shrunk", prefix + "deleted"
+	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3, diskBytes: diskBytes})
+	c.putKey(updatedKey, "saved")
+	c.putKey(shrunkKey, newValue(16<<10))
+	c.putKey(deletedKey, "saved")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runSubcommand("backup", backupPath)
+	c.putKey(updatedKey, "wrong")
+	c.putKey(shrunkKey, "wrong")
+	c.deleteKey(deletedKey)
+	c.fillStorageDisks(diskBytes / 10)
+
+	undoKey := func(key string) error {
+		_, err := harness.RunCommand(harness.NewContext(t), harness.BuildKshard(t), "restore", backupPath, "--prefix", key,
+			"--overwrite", "--controller-manager-stopped", "--endpoints", strings.Join(c.endpoints, ","))
+		return err
+	}
+	require.NoError(t, undoKey(updatedKey))
+	require.Equal(t, "saved", string(c.getRange(updatedKey).Kvs[0].Value))
+	require.NoError(t, undoKey(updatedKey), "an identical object needs only the fence")
+	require.ErrorContains(t, undoKey(shrunkKey), "database space exceeded")
+	require.ErrorContains(t, undoKey(deletedKey), "database space exceeded")
+	require.Len(t, c.getRange(prefix, clientv3.WithPrefix()).Kvs, 2)
 }
