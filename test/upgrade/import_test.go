@@ -14,6 +14,14 @@ import (
 )
 
 func TestImportCorrectsATTLAfterALaterActivation(t *testing.T) {
+	checkImportCorrectsATTL(t, true)
+}
+
+func TestCutoverWaitsForTheActivationIfAKeyWouldExpireEarly(t *testing.T) {
+	checkImportCorrectsATTL(t, false)
+}
+
+func checkImportCorrectsATTL(t *testing.T, activatesBeforeCutover bool) {
 	current, endpoint, ctx := harness.BuildKshard(t), harness.StartEtcd(t), harness.NewContext(t)
 	f := startCluster(t, buildRelease(t, "v0.4.0"))
 	f.installProgram(current)
@@ -27,10 +35,16 @@ func TestImportCorrectsATTLAfterALaterActivation(t *testing.T) {
 	importer := harness.StartProcess(t, filepath.Join(t.TempDir(), "import.log"), current, "import", "--endpoints", strings.Join(f.Endpoints, ","),
 		"--source-endpoints", endpoint, "--cutover-file", cutoverFile, "--quiet-period=1s")
 	require.Eventually(t, func() bool { return strings.Contains(importer.ReadLog(t), "ready for the cut-over") }, time.Minute, 100*time.Millisecond)
-	f.RequireSubcommand(t, "finish-upgrade")
+	if activatesBeforeCutover {
+		f.RequireSubcommand(t, "finish-upgrade")
+	}
 	time.Sleep(3 * time.Second) // The keep-alive must extend the lease by more than etcd's rounding.
 	_, err = source.KeepAliveOnce(ctx, lease.ID)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(cutoverFile, nil, 0o600))
+	if !activatesBeforeCutover {
+		require.Eventually(t, func() bool { return strings.Contains(importer.ReadLog(t), "kshard finish-upgrade") }, time.Minute, 100*time.Millisecond)
+		f.RequireSubcommand(t, "finish-upgrade")
+	}
 	require.Zero(t, importer.WaitForExit(t), importer.ReadLog(t))
 }

@@ -52,29 +52,43 @@ func (i *importer) correctDeadlines(ctx context.Context) error {
 	if err := i.catchUp(ctx); err != nil {
 		return err
 	}
+	return i.storeDeadlines(ctx, expiries)
+}
+
+// storeDeadlines corrects those of i.leasedKeys that differ from expiries. That needs codec.Version5. Before it,
+// a late deadline stays, and an early one delays the cut-over.
+func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiryBounds) error {
+	isEarly := func(key string) bool {
+		stored := i.leasedKeys[key]
+		return stored.expiry.Before(expiries[stored.lease].earliest)
+	}
 	var keys []string
 	for key, stored := range i.leasedKeys {
 		expiry := expiries[stored.lease]
 		if expiry.isRevoked {
 			return fmt.Errorf("etcd has key %q, but not its lease %x; delete the key or write it again", key, stored.lease)
 		}
-		if stored.expiry.Before(expiry.earliest) || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
-			stored.expiry = expiry.latest
-			i.leasedKeys[key], keys = stored, append(keys, key)
+		if isEarly(key) || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
+			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)
-	return i.storeDeadlines(ctx, keys)
-}
-
-func (i *importer) storeDeadlines(ctx context.Context, keys []string) error {
 	if len(keys) > 0 {
 		if err := i.refreshTargetState(ctx); err != nil {
 			return err
 		}
 	}
-	if version := i.targetState.GetFormatVersion(); len(keys) > 0 && version < codec.Version5 {
-		return fmt.Errorf("the TTL of key %q differs from etcd's, and format version %d cannot correct it; upgrade all nodes, and run `kshard finish-upgrade`", keys[0], version)
+	if version := i.targetState.GetFormatVersion(); version < codec.Version5 {
+		if index := slices.IndexFunc(keys, isEarly); index >= 0 {
+			return fmt.Errorf("%w because key %q would expire before its lease, which format version %d cannot correct; "+
+				"upgrade all nodes, and run `kshard finish-upgrade`", errCutoverDelayed, keys[index], version)
+		}
+		return nil
+	}
+	for _, key := range keys {
+		stored := i.leasedKeys[key]
+		stored.expiry = expiries[stored.lease].latest
+		i.leasedKeys[key] = stored
 	}
 	i.correctionCount++
 	group, ctx := errgroup.WithContext(ctx)
