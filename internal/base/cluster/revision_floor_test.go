@@ -74,3 +74,16 @@ func TestExtrapolationFromAResetClockStartsAtTheEpoch(t *testing.T) {
 	now := revisionEpoch.AddDate(1, 0, 0)
 	require.Equal(t, ExtrapolateRevision(7, revisionEpoch, now), ExtrapolateRevision(7, time.Unix(0, 0), now))
 }
+
+// A restore cannot tell whether one of v0.4.0, which keeps no record, has preceded it or will follow it.
+func TestKnownIssueRestoreContinuesBelowARecentOneOfThePreviousRelease(t *testing.T) {
+	computePreviousFloor := func(now time.Time) domain.Revision { return estimateConsumption(revisionEpoch, now) }
+	now := revisionEpoch.AddDate(1, 0, 0)
+	floor := ComputeRestoreFloor(CeilingStep, now.Add(-time.Hour), now)
+	require.Less(t, floor, computePreviousFloor(now.Add(time.Minute)), "a margin would lower the revisions of a return to v0.4.0")
+	var violation error
+	if issued := computePreviousFloor(now.Add(-time.Minute)) + 3*CeilingStep; floor <= issued {
+		violation = fmt.Errorf("the second floor is lower: %d after %d", floor, issued)
+	}
+	knownissue.ExpectFailure(t, violation, "the second floor is lower")
+}
