@@ -144,7 +144,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		write, reply := &m.Writes[index], &result.replies[index]
 		if !a.takeRevision(write.Revision) || write.Revision <= a.state.IngestedRevision {
 			reply.Status = wire.StatusBusy
-		} else if !a.state.canApplyWrite(&write.Write) {
+		} else if !a.state.canApplyWrite(write) {
 			reply.Status = wire.StatusNotOwner
 		} else if err := a.applyWrite(writer, write, reply, result); err != nil {
 			return err

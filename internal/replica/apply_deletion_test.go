@@ -53,3 +53,16 @@ func TestHiddenIntervalsAreMergedAboveTheirSizeLimit(t *testing.T) {
 	require.True(t, s.discardIntervals(10*(intervalCount-1)+1))
 	require.Len(t, s.Hidden, 1)
 }
+
+// An expiry can get its revision before the commit, and enter the log after it. The fence has counted its key.
+func TestCommittedFenceAdmitsOnlyDeletesAboveItsRevision(t *testing.T) {
+	var s state
+	s.addSpan(ownedSpan{})
+	s.deletions.Active = activeDeletion{ID: 1, Span: keyspace.NewPrefixSpan("a/"), Revision: 10, IsCommitted: true}
+	canDelete := func(key string, revision domain.Revision) bool {
+		return s.canApplyWrite(&orderedWrite{Write: *newInternalDelete(domain.KeyValue{Key: key}, nil).write, Revision: revision})
+	}
+	require.False(t, canDelete("a/key", 9))
+	require.True(t, canDelete("a/key", 11))
+	require.True(t, canDelete("b/key", 9))
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // formatVersion covers the log entries and the records below.
@@ -173,9 +172,9 @@ func (s *state) canAccessKey(key string, routingVersion uint64) bool {
 	return s.ownsKey(key, routingVersion) && (s.deletions.Active.ID == 0 || !s.deletions.Active.Span.ContainsKey(key))
 }
 
-// canApplyWrite is canAccessKey, except that the leader's own deletes pass the fence of a committed deletion.
-func (s *state) canApplyWrite(write *wire.Write) bool {
-	if write.RoutingVersion == anyRoutingVersion && s.deletions.Active.IsCommitted {
+// canApplyWrite is canAccessKey, except that the leader's own deletes pass the fence of a deletion above its commit revision.
+func (s *state) canApplyWrite(write *orderedWrite) bool {
+	if write.RoutingVersion == anyRoutingVersion && s.deletions.Active.IsCommitted && write.Revision > s.deletions.Active.Revision {
 		return s.ownsKey(write.Key, anyRoutingVersion)
 	}
 	return s.canAccessKey(write.Key, write.RoutingVersion)
