@@ -106,6 +106,25 @@ func TestDistantCatalogLeaderThatLacksAllShardsIsReplaced(t *testing.T) {
 	}
 }
 
+// The coordinators that reach the shards have a far slower quorum than the leader, which therefore refuses each transfer.
+func TestFastCatalogLeaderThatLacksAllShardsFinishesAMove(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.coordinatorCount = 5
+	result := runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		_, leader, _ := awaitMoveStep(c.simulation, task, wire.StepConfirm)
+		followers := excludeMachines(c.coordinators, leader)
+		minority, distant := []*machine{leader, followers[0]}, followers[1]
+		pattern := &linkPattern{core: excludeMachines(c.machines, minority...), coreDelay: 180 * time.Millisecond}
+		pattern.undoes = []func(){
+			delayLinks(c.simulation, distant, pattern.core, pattern.coreDelay),
+			c.network.partitionMachines(minority, slices.Concat(followers[2:], c.storageNodes)),
+			c.network.blockLinks([]*machine{distant}, followers[:1]),
+		}
+		checkRecovery(c.simulation, task, pattern)
+	})
+	assert.Equal(t, 1, result.Counts[countRecoveries])
+}
+
 func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
 	for name, cut := range map[string]struct {
 		getSides func(topology) (side, otherSide []*machine)

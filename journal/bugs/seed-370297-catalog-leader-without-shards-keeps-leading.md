@@ -1,9 +1,13 @@
 # A catalog leader that reaches no shard leaves a fenced span without service
 
-**Found by** seed 370297 of `kshard-sim` at 10cbbfa. **State:** open, without a test.
+**Found by** seed 370297 of `kshard-sim` at 10cbbfa. **State:** fixed.
 
 - **How it showed:** under lasting link faults, writes to the span of an aborted move stalled until the check ended after 17 s, which breaks P8.
-- **Cause:** the catalog's leader reached no storage node, so its controller requested a transfer four times a second.
-  The leader ignored each, because the successor's quorum took 356 ms and its own a few.
-- **Tried:** extending `needsCoordinatorRelay` from gateways to coordinators. The seed and a directed test then passed.
-  It was not kept, because a test with a fixed seed then met [another bug](range-delete-counts-an-expired-key.md).
+- **Cause:** two rules conflicted. The catalog's leader reached no storage node, so its controller requested a transfer four times a second.
+  The leader ignored each, because the successor's quorum took 356 ms and its own about 7 ms. Nothing lifted the source's fence.
+- **Fix:** a coordinator that lacks a shard's majority tries the other coordinators as relays, as a gateway already did. Both leaders have direct links to a majority
+  of the coordinators, so one of those reaches both. Links between Raft peers keep their candidates.
+- **Rejected by reasoning:** forcing the transfer. The slower successor would return the leadership after 2 s.
+- **Cost:** while a shard's majority is unreachable, each ping of a coordinator to one of its silent nodes tries up to two further relays.
+- **Wrong first:** a test in which one coordinator reached the shards and had a fast quorum. It became the leader, and the test passed without the fix.
+- **Test:** `TestFastCatalogLeaderThatLacksAllShardsFinishesAMove` in `internal/simulation` fails without the fix. The seed passes.

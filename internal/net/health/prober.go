@@ -224,11 +224,13 @@ func (l *link) hasRelay() bool {
 func (p *Prober) selectRelays(l *link) (relays []domain.NodeID) {
 	if !l.hasRelay() || l.Relayed.GetLatency() >= p.loop.Tuning.Health.RelayMargin {
 		// Raft peers have the same candidates, so each finds a relay if the other does.
-		if relays = ListPeers(p.state, l.node); slices.Contains(relays, p.loop.ID) {
+		relays = ListPeers(p.state, l.node)
+		isRaftPeer := slices.Contains(relays, p.loop.ID)
+		if isRaftPeer {
 			relays = listNodes(p.state, func(shard cluster.Shard) bool { return shard.HasReplicaOn(l.node) || shard.HasReplicaOn(p.loop.ID) })
 		}
 		relays = p.drawRelays(l, relays)
-		if p.needsCoordinatorRelay(l) {
+		if p.needsCoordinatorRelay(l, isRaftPeer) {
 			relays = append(relays, p.drawRelays(l, listSequencerNodes(p.state))...)
 		}
 	}
@@ -248,9 +250,12 @@ func (p *Prober) drawRelays(l *link, candidates []domain.NodeID) []domain.NodeID
 
 // needsCoordinatorRelay reports whether this node is a gateway that lacks the majority of one of the peer's shards. Each
 // other gateway may lack a shard too, but both a gateway and a leader have direct links to a majority of the coordinators.
-func (p *Prober) needsCoordinatorRelay(l *link) bool {
+// A coordinator needs the same, since it keeps the catalog's leadership if its successors are far slower. That excludes
+// its Raft peers, which must have the same candidates as it has.
+func (p *Prober) needsCoordinatorRelay(l *link, isRaftPeer bool) bool {
 	self := p.state.FindNode(p.loop.ID)
-	return self != nil && self.HasRole(cluster.RoleGateway) && slices.ContainsFunc(p.state.Shards, func(shard cluster.Shard) bool {
+	callsShards := self != nil && (self.HasRole(cluster.RoleGateway) || self.HasRole(cluster.RoleCoordinator) && !isRaftPeer)
+	return callsShards && slices.ContainsFunc(p.state.Shards, func(shard cluster.Shard) bool {
 		return shard.HasReplicaOn(l.node) && GetMajorityLatency(p.loop, listVoterNodes(shard), (*eventloop.Path).GetLatency) >= unreachableLatency
 	})
 }
