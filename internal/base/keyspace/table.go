@@ -40,16 +40,17 @@ func (t Table) Partition(span Span) []Route {
 	return parts
 }
 
-// SplitAt returns a table with a route boundary at key.
-func (t Table) SplitAt(key string) Table {
-	index := t.findIndex(key)
+// SplitAt returns a table with a route boundary at each of keys.
+func (t Table) SplitAt(keys ...string) Table {
 	result := slices.Clone(t)
-	if t[index].Start == key {
-		return result
+	for _, key := range keys {
+		index := result.findIndex(key)
+		if upper := result[index]; upper.Start != key {
+			result[index].End, upper.Start = key, key
+			result = slices.Insert(result, index+1, upper)
+		}
 	}
-	upper := Route{Span: Span{Start: key, End: t[index].End}, Shard: t[index].Shard}
-	result[index].End = key
-	return slices.Insert(result, index+1, upper)
+	return result
 }
 
 // Assign returns a table in which span is exactly one route, owned by shard.

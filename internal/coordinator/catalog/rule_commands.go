@@ -30,12 +30,16 @@ func (c ReplaceRules) apply(t *transaction) error {
 			rules = append(rules, rule)
 		}
 	}
+	var bounds []string
 	for _, rule := range c.Rules {
 		rule.Shards = slices.Compact(slices.Sorted(slices.Values(rule.Shards)))
 		if err := t.checkRule(rule, c.Span); err != nil {
 			return err
 		}
-		rules, t.Routing = append(rules, rule), t.Routing.SplitAt(rule.GetSpan().Start).SplitAt(rule.GetSpan().End)
+		rules, bounds = append(rules, rule), append(bounds, rule.GetSpan().Start, rule.GetSpan().End)
+	}
+	if len(bounds) > 0 {
+		t.Routing = t.Routing.SplitAt(bounds...)
 	}
 	slices.SortFunc(rules, func(a, b cluster.PlacementRule) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	for index := 1; index < len(rules); index++ {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -84,13 +85,18 @@ func describeRules(state *cluster.State) []admin.Rule {
 		return described
 	}
 	violations := convertRules(state.Rules).ListViolations(state.Routing)
+	hasViolation := map[domain.ShardID]bool{}
+	for _, route := range violations {
+		hasViolation[route.Shard] = true
+	}
 	for index, rule := range state.Rules {
 		result := admin.Rule{Span: rule.GetSpan(), Kind: admin.RulePin, Shards: rule.Shards, ShardCount: rule.SpreadCount}
-		result.IsSatisfied = !slices.ContainsFunc(violations, func(route keyspace.Route) bool {
-			return route.Overlaps(result.Span) || (rule.IsExclusive && slices.Contains(rule.Shards, route.Shard))
-		})
+		// The violations are sorted and disjoint. A scan for each of thousands of rules would block the catalog's loop.
+		next := sort.Search(len(violations), func(index int) bool { return violations[index].End == "" || violations[index].End > result.Start })
+		result.IsSatisfied = next == len(violations) || !violations[next].Overlaps(result.Span)
 		if rule.IsExclusive {
 			result.Kind = admin.RuleReserve
+			result.IsSatisfied = result.IsSatisfied && !slices.ContainsFunc(rule.Shards, func(id domain.ShardID) bool { return hasViolation[id] })
 		} else if rule.SpreadCount > 0 {
 			result.Kind = admin.RuleSpread
 			result.IsSatisfied = result.IsSatisfied && len(balancer.ListOwners(state.Routing, result.Span)) == rule.SpreadCount
