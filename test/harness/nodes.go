@@ -55,9 +55,14 @@ func (c *Cluster) StopNode(t testing.TB, nodeID uint64) {
 // PauseNode sends SIGSTOP to a node, and waits until it has stopped all threads.
 func (c *Cluster) PauseNode(t testing.TB, nodeID uint64) {
 	t.Helper()
-	node := c.signalNode(t, nodeID, syscall.SIGSTOP)
-	WaitUntil(t, "all threads of the node are stopped", func() error {
-		threads, err := procfs.AllThreads(node.process.Pid)
+	waitUntilPaused(t, c.signalNode(t, nodeID, syscall.SIGSTOP).process.Pid)
+}
+
+// waitUntilPaused follows a SIGSTOP to pid. All its threads run on until the one that receives the signal is scheduled.
+func waitUntilPaused(t testing.TB, pid int) {
+	t.Helper()
+	WaitUntil(t, "all threads of the process are stopped", func() error {
+		threads, err := procfs.AllThreads(pid)
 		for _, thread := range threads {
 			if stat, err := thread.Stat(); err != nil || stat.State != "T" {
 				return errors.Join(err, fmt.Errorf("thread %d has the state %q", thread.PID, stat.State))

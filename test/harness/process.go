@@ -109,6 +109,13 @@ func (p *Process) SendSignal(t testing.TB, signal syscall.Signal) {
 	require.NoError(t, p.command.Process.Signal(signal), "send signal %d to %s", signal, p.command)
 }
 
+// PauseThreads sends SIGSTOP to the process, and waits until it has stopped all threads.
+func (p *Process) PauseThreads(t testing.TB) {
+	t.Helper()
+	p.SendSignal(t, syscall.SIGSTOP)
+	waitUntilPaused(t, p.GetPID())
+}
+
 // WaitForExit waits until the process has exited and returns its exit code, or -1 after a signal.
 func (p *Process) WaitForExit(t testing.TB) int {
 	t.Helper()

@@ -60,7 +60,7 @@ func TestUndoBesideUndetectedCollectorFailsExactlyIfObjectsVanish(t *testing.T) 
 	requireFailure(t, p.Cluster, "pass --controller-manager-stopped", "restore", path, "--namespace=default")
 	require.Empty(t, p.runKubectl("get secrets --output=name"))
 	// After the pause, the watches of the three types catch up in no particular order.
-	p.manager.SendSignal(t, syscall.SIGSTOP)
+	p.manager.PauseThreads(t)
 	command := startSubcommand(t, p.Endpoints, "restore", path, "--namespace=default", "--controller-manager-stopped")
 	waitForOutput(t, command, "has been deleted")
 	p.manager.SendSignal(t, syscall.SIGCONT)
@@ -87,7 +87,7 @@ func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain", "--controller-manager-stopped"}
 	command := startSubcommand(t, p.Endpoints, arguments...)
 	waitForOutput(t, command, "has no lease")
-	command.SendSignal(t, syscall.SIGSTOP)
+	command.PauseThreads(t)
 	p.startManager()
 	command.SendSignal(t, syscall.SIGCONT)
 	require.Equal(t, 1, command.WaitForExit(t))

@@ -96,7 +96,7 @@ func TestImportFailsIfEtcdIsRestored(t *testing.T) {
 	}
 	original := startEtcdWithValue("original")
 	running := startImport(t, cluster, endpoint)
-	running.SendSignal(t, syscall.SIGSTOP)
+	running.PauseThreads(t)
 	original.Kill()
 	startEtcdWithValue("restored")
 	running.requestCutover(t)

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -77,7 +76,7 @@ func TestImportWaitsForPausedMemberOutsideItsEndpoints(t *testing.T) {
 			"--initial-cluster=0="+getURL(0)+",1="+getURL(1)+",2="+getURL(2))
 	}
 	require.Empty(t, listObjects(t, harness.NewClient(t, []string{getURL(2*memberCount - 1)}), 0))
-	lastMember.SendSignal(t, syscall.SIGSTOP)
+	lastMember.PauseThreads(t)
 	defer lastMember.Kill()
 	require.Empty(t, listObjects(t, harness.NewClient(t, []string{getURL(memberCount)}), 0))
 	startTime := time.Now()

@@ -33,7 +33,7 @@ func TestLoadIntoEtcdFailsIfAnotherClientWrites(t *testing.T) {
 	changes := client.Watch(harness.NewContext(t), "compact_rev_key", clientv3.WithRev(1))
 	command := startSubcommand(t, []string{endpoint}, "restore", path, "--to-etcd", "--allow-lower-revisions")
 	require.NotEmpty(t, (<-changes).Events)
-	command.SendSignal(t, syscall.SIGSTOP)
+	command.PauseThreads(t)
 	putValue(t, client, "compact_rev_key", "other")
 	command.SendSignal(t, syscall.SIGCONT)
 	require.Equal(t, 1, command.WaitForExit(t))

@@ -152,7 +152,7 @@ func exceedOpenCallLimit(f *limitsFixture) {
 
 // exceedPendingLimit sends reads, or writes if valueSize is positive, to a shard that is paused.
 func exceedPendingLimit(f *limitsFixture, callCount, valueSize int) {
-	f.storage.SendSignal(f.t, syscall.SIGSTOP)
+	f.storage.PauseThreads(f.t)
 	defer f.storage.SendSignal(f.t, syscall.SIGCONT)
 	connection, method, request := f.dialGateway(), pb.KV_Range_FullMethodName, any(&pb.RangeRequest{Key: []byte(testKey)})
 	if valueSize > 0 {
