@@ -8,6 +8,8 @@
 - **Evidence:** each seed passes if its clients pause during the check's last two puts, as they do in seeds with a small window.
   Seed 335752 also passes under its full load if the queue serves in order from the start of the check.
   Seed 363769 at 10cbbfa has the same limits and symptom, and was not examined further.
+  Seed 401381 at 0f3b856 has the same limit of 16 bytes, and its puts expire while newer ones succeed. It passes if the queue serves in order from second 45,
+  just before the check's last put. The move in its report was a wrong lead: it started about 19 s after that put.
 - **Verdict:** the system is wrong, so the check is unchanged. Production's limits show it too: with 64 closed-loop writers of 1 MiB and a scripted shard that takes 40 a second,
   writes fail as `Unavailable` after 20 s. In order, each would wait 1.6 s.
 - **Test:** `TestKnownIssueOldestWritesOfClosedLoopClientsExpire` in `internal/net/shardclient` runs that case, and 32 writers as its control.
