@@ -173,6 +173,10 @@ func (p *Prober) updateLinks() {
 	for _, node := range slices.Compact(nodes) {
 		if node != p.loop.ID {
 			l := cmp.Or(previous[node], &link{Peer: p.loop.GetPeer(node), node: node})
+			if !l.IsProbed {
+				// No ping has followed the last failure, so the time since then says nothing about the peer.
+				l.Direct.Silence = min(l.Direct.Silence, tickInterval)
+			}
 			l.IsProbed, l.maxAge, p.links = true, 0, append(p.links, l)
 			if slices.Contains(raftPeers, node) {
 				l.maxAge = maxAge / 2

@@ -111,6 +111,7 @@ func (w *Withdrawal) AddListener(listener func(isWithdrawn bool)) {
 func (w *Withdrawal) runTick() {
 	now := w.loop.GetTime()
 	w.pauses.recordTick(now)
+	w.monitor.updateLinks() // A shard may be newer than the last tick of the prober.
 	isSuspect := w.pauses.isThrottled || w.monitor.isSuspect()
 	w.updateScores(isSuspect)
 	w.checkShortStall(now)

@@ -1,0 +1,53 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+type idleSequencer struct{}
+
+func (idleSequencer) Advance(_ domain.Revision, done func()) { done() }
+func (idleSequencer) GetWaitTime() time.Duration             { return 0 }
+
+func TestGatewayWithdrawsOnlyIfANewShardIsUnreachable(t *testing.T) {
+	const gateway, otherGateway, storageNode domain.NodeID = 1, 2, 3
+	// checkWithdrawal adds a shard on storageNode a minute after gateway has lost its unused connection to that node.
+	checkWithdrawal := func(seed uint64, delay time.Duration) bool {
+		w := world.New(seed)
+		defer w.Close()
+		w.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+			if from == gateway && to == storageNode {
+				return delay
+			}
+			return 0
+		}
+		w.StartNode(storageNode)
+		state := &cluster.State{Version: 1, Shards: []cluster.Shard{{ID: 1, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(3, 3)}}}}}
+		startGateway := func(id, other domain.NodeID) *Withdrawal {
+			node, view, withdrawal := w.StartNode(id), cluster.NewView(), &Withdrawal{}
+			node.Run(func() {
+				monitor := StartMonitor(StartProber(node.Loop, view), idleSequencer{}, true, true)
+				withdrawal.Start(monitor, func() []domain.NodeID { return []domain.NodeID{other} })
+				if id == gateway {
+					node.Loop.DeliverDisconnect(storageNode)
+				}
+				node.Loop.RunAfter(time.Minute, func() { view.Publish(state) })
+			})
+			return withdrawal
+		}
+		startGateway(otherGateway, gateway)
+		return w.RunUntil(time.Minute+5*time.Second, startGateway(gateway, otherGateway).IsWithdrawn)
+	}
+	for seed := range uint64(20) {
+		require.False(t, checkWithdrawal(seed, 0), "seed %d", seed)
+		require.True(t, checkWithdrawal(seed, time.Hour), "seed %d", seed)
+	}
+}
