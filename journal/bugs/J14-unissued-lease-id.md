@@ -1,6 +1,6 @@
 # J14: a lease ID that was never issued is accepted
 
-**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed for clusters that are founded in format 5, except for reserved IDs. Open after an upgrade, a restore, a catalog recovery, or an import that keeps no history.
+**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed for clusters that are founded in format 5, except for reserved IDs. Open after an upgrade, a restore or a catalog recovery.
 
 - **How it showed:** one in 65,536 arbitrary IDs passed for a lease, and its key got the TTL that the ID encodes. kube-apiserver sends only IDs that it was granted.
 - **Cause:** a lease had no state, and its ID has 16 bits of checksum.
@@ -23,7 +23,9 @@ and all but one in 65,536 of their IDs fail the checksum anyway. The others got 
 
 - **Fix:** `FinishIngest` clears the record, unless it ends an import or an abort.
 - **Cost:** the grants of an imported cluster now need the catalog's leader as often as those of a new one.
-- **Limit:** if the empty cluster has issued etcd's last revision, the import keeps no history. Its command then equals that of a restore, and still clears the record. A field that tells them apart was not built.
+- **Wrong first:** the catalog recognized an import by the history that it kept. If the empty cluster had issued etcd's last revision, there was none, and the record was still cleared.
+  Such an import now sends -2 as its history floor, where a restore sends -1, and the gateway sets `FinishIngest.IsImport` (format 5). Earlier gateways treat all negative values alike.
+- **Limit:** the program of v0.4.0 sends -1 for both, so its import without history still counts as a restore.
 - **Tests:** `TestImportedClusterAcceptsOnlyItsOwnLeaseIDs` in `test/migration` and `TestImportAndAbortKeepTheRecordOfLeases` in `internal/server/node` fail without the fix.
 
 ## Other designs

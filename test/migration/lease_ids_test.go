@@ -7,16 +7,25 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 func TestImportedClusterAcceptsOnlyItsOwnLeaseIDs(t *testing.T) {
 	t.Parallel()
+	// The import keeps history only above the revisions of the empty cluster.
+	t.Run("with history", func(t *testing.T) { checkLeaseIDsAfterImport(t, 1) })
+	t.Run("without history", func(t *testing.T) { checkLeaseIDsAfterImport(t, 1000) })
+}
+
+func checkLeaseIDsAfterImport(t *testing.T, clusterRevision domain.Revision) {
 	// foreignLease has a valid checksum, a TTL of 3600 s and the serial number 7.
 	const foreignLease = 0x38400000711e8
 	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
 	source, target := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints)
-	createObjects(t, source, 300) // The import keeps history only above the revisions of the empty cluster.
+	createObjects(t, source, 300)
+	require.NoError(t, callIngest(harness.NewContext(t), cluster.Endpoints[0], ingest.Request{Operation: ingest.Advance, Revision: clusterRevision}))
 	earlierLease := grantLease(t, target, 3600)
 	running := startImport(t, cluster, endpoint)
 	running.requestCutover(t)

@@ -10,7 +10,7 @@ const (
 // Leases records which serial numbers the gateways have reserved for lease IDs.
 type Leases struct {
 	// IsTracked is false if clients may hold IDs that Counts lacks: after an upgrade from format
-	// version 4, a restore, an import without history or a recovery of the catalog. It never becomes true again.
+	// version 4, a restore or a recovery of the catalog. It never becomes true again.
 	IsTracked bool `json:"is_tracked"`
 	// Counts maps a counter to the number of its reserved serial numbers, which start at zero.
 	Counts map[int64]int64 `json:"counts,omitempty"`

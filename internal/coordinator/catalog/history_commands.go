@@ -135,6 +135,8 @@ type FinishIngest struct {
 	CompactRevision domain.Revision
 	// ImportedRevision replaces State.ImportedRevision.
 	ImportedRevision domain.Revision `json:",omitempty" since:"3"`
+	// IsImport keeps State.Leases, because an import copies no lease.
+	IsImport bool `json:",omitempty" since:"5"`
 }
 
 func (c FinishIngest) apply(t *transaction) error {
@@ -148,8 +150,8 @@ func (c FinishIngest) apply(t *transaction) error {
 	}
 	t.IsIngesting, t.IngestRevision, t.ImportedRevision = false, max(t.IngestRevision, c.Revision), c.ImportedRevision
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.CompactRevision)
-	// After a restore, clients hold the lease IDs of its source. An import without history has the same fields. An abort has no HistoryFloor.
-	if c.HistoryFloor != 0 && c.ImportedRevision == 0 {
+	// After a restore, clients hold the lease IDs of its source. An abort has no HistoryFloor.
+	if c.HistoryFloor != 0 && !c.IsImport {
 		t.Leases = cluster.Leases{}
 	}
 	// Earlier samples would date ingested revisions to before the ingest.

@@ -50,7 +50,7 @@ const (
 	// ReadStored is ReadPage during the ingest ID.
 	ReadStored
 	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
-	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
+	// the changes above HistoryFloor; a negative value keeps no history; see ImportWithoutHistory. Zero states that nothing was stored.
 	Finish
 	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsFilling.
 	Fill
@@ -70,6 +70,9 @@ const (
 	// CheckLeader is unavailable until the leader of Shard answers.
 	CheckLeader
 )
+
+// ImportWithoutHistory is the negative HistoryFloor of an import. A restore sends -1, as do the imports of release 0.4 and earlier.
+const ImportWithoutHistory domain.Revision = -2
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
 func (o Operation) hasClusterID() bool {

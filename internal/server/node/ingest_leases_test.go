@@ -13,9 +13,10 @@ func TestImportAndAbortKeepTheRecordOfLeases(t *testing.T) {
 		finish    ingest.Request
 		isTracked bool
 	}{
-		"import":  {ingest.Request{Revision: 5000, HistoryFloor: 4000}, true},
-		"abort":   {ingest.Request{}, true},
-		"restore": {ingest.Request{Revision: 1 << 40, HistoryFloor: -1}, false},
+		"import":                 {ingest.Request{Revision: 5000, HistoryFloor: 4000}, true},
+		"import without history": {ingest.Request{Revision: 5000, HistoryFloor: ingest.ImportWithoutHistory}, true},
+		"abort":                  {ingest.Request{}, true},
+		"restore":                {ingest.Request{Revision: 1 << 40, HistoryFloor: -1}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)

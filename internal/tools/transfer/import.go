@@ -154,7 +154,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
 	historyFloor := max(i.historyFloor, findIssuedRevision(&described, i.revision)+1)
 	if historyFloor > i.revision {
-		historyFloor = -1
+		historyFloor = ingest.ImportWithoutHistory
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
 	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
