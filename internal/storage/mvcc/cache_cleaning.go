@@ -61,7 +61,7 @@ func (t *cacheTable) removeSlab(slab uint32, selectEntry func(cacheEntry) (state
 		copy(t.slabs.getEntry(target), entry[:entry.getSize()])
 		t.slabs.getEntry(target).setState(state)
 		t.slabs.supersedeEntry(location)
-		t.getStripe(k).slots[slot].location = target
+		t.getStripe(k).slots[slot] = newIndexSlot(k.hash, target)
 	})
 }
 

@@ -98,8 +98,8 @@ func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
 		entry = t.slabs.getEntry(location)
 		return t.verifyEntry(entry) && entry.getKey() == k.key
 	})
-	if slot < 0 {
-		return slot, nil
+	if t.hasAlteredEntry = t.hasAlteredEntry || stripe.hasAlteredSlot; slot < 0 || t.hasAlteredEntry {
+		return -1, nil
 	}
 	if len(t.clearedSpans) > 0 && t.isInvalidated(k.key, stripe.slots[slot].location.getSlab()) {
 		t.deleteSlot(stripe, slot)
@@ -126,7 +126,7 @@ func (t *cacheTable) deleteSlot(stripe *indexStripe, slot int) {
 }
 
 func (t *cacheTable) addSlot(k cacheKey, location cacheLocation) {
-	t.indexSize += t.getStripe(k).addSlot(indexSlot{getTag(k.hash), location})
+	t.indexSize += t.getStripe(k).addSlot(newIndexSlot(k.hash, location))
 	t.entryCount++
 }
 
@@ -201,7 +201,7 @@ func (k cacheKey) setVersion(version *domain.KeyValue, mode writeMode) {
 		t.slabs.getEntry(location).setPrevious(t.slabs.newLink(stripe.slots[slot].location))
 	}
 	t.slabs.supersedeEntry(stripe.slots[slot].location)
-	stripe.slots[slot].location = location
+	stripe.slots[slot] = newIndexSlot(k.hash, location)
 }
 
 // fillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have

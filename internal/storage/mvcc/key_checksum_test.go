@@ -75,6 +75,26 @@ func TestFlippedBitInACacheEntryChangesNoResult(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInAnIndexSlotChangesNoResult(t *testing.T) {
+	for _, isResized := range []bool{false, true} {
+		for bit := range 8 * indexSlotSize {
+			s := newCheckedStore(t, NewCache(1<<20, 0), []byte("second"))
+			k := s.cache.newKey(checkedKey)
+			stripe, mask := k.table.getStripe(k), uint64(1)<<bit
+			index, _ := k.table.findEntry(k)
+			stripe.slots[index].tag ^= uint32(mask)
+			stripe.slots[index].location ^= cacheLocation(mask >> 32)
+			if isResized {
+				k.table.indexSize += stripe.resizeSlots(64)
+			}
+			actual, err := s.Get(checkedKey, 2000)
+			require.NoError(t, err)
+			require.Equal(t, "second", string(actual.Value), "bit %d", bit)
+			require.ErrorIs(t, s.TakeCacheStep()(), ErrAlteredCache)
+		}
+	}
+}
+
 func TestKnownIssueAlteredBlockCountIsServed(t *testing.T) {
 	s := newTestStore(t, 4, nil)
 	t.Cleanup(s.closeDatabase)
