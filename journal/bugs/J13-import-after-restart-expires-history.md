@@ -17,10 +17,22 @@ History still expires where both clusters may really have issued the same revisi
 It also expires below the cluster's revision once the gap is gone, which an earlier attempt or an abort can cause without a restart.
 
 No fix is possible for a revision R that both have issued. A client that listed the empty cluster at R and one that listed etcd at R send the same watch request.
-The first lacks all imported objects and must expire, so the second expires too. For the revisions above 2^20 that a further restart has skipped, a fix is possible but was not tried:
-it needs a gap for each restart. The expiry is explicit, and costs one relist.
+The first lacks all imported objects and must expire, so the second expires too. The expiry is explicit, and costs one relist.
 
 **Cost.** One more catalog commit in a cluster's life, requested at revision 128. Allocations beyond 256 wait for it.
 
 **Tests.** `TestImportKeepsRevisionsHistoryAndTTLs`, with its restart restored and without its padding writes, and `TestNoRevisionOfGapIsIssuedBeforeItsRemoval`.
-`TestImportKeepsHistoryAtRevisionsThatBothClustersIssued` shows the remaining case, and is expected to fail.
+`TestImportKeepsHistoryAtRevisionsThatBothClustersIssued` shows the case without a fix, and is expected to fail.
+
+## Open: revisions above 2^20 that a restart has only skipped
+
+A fix is possible. It was built, and is not part of the product: `experiments/restart-gaps.patch` adds a gap for each of up to 64 member starts. Members stay out of those as they do of the first,
+and any raise of the ceiling removes them. A raise that only they have caused keeps the first gap. After applying it, update the golden formats of `catalog` and `ingest`.
+
+- **Result:** with etcd at 1.5 × 2^20 and two restarts of the cluster, the watch resumed in 3 of 3 runs. Without the patch it expired in 10 of 10. The short tests of `sequencer` and `catalog` pass.
+- **Wrong first:** the first ceiling is 2^20 + 1, one above the end of the first gap, so no further gap was added.
+- **Cost:** by calculation, a little-used cluster that has restarted stops after about 32 writes until the catalog has committed a raise. Today it has 2^20 revisions for that.
+- **Why it is left out:** it adds a refusal to the sequencer's allocations and a catalog command after early restarts. No time remained for an independent tester or a search of seeds.
+  A mistake there stops all writes, whereas the bug costs one relist.
+
+`TestImportKeepsHistoryAtRevisionsThatASecondRestartSkipped` shows it, and is expected to fail.

@@ -25,6 +25,15 @@
 - **Tests:** `TestAlteredMetadataIsNeverUsed` in `replica`, `TestFlippedBitInARecordKeyFailsTheScan` and `TestFlippedBitInACacheEntryChangesNoResult` in `mvcc`,
   and `TestNodesThatAreLowOnSpaceAreCompared` in `raftgroup`.
 
+## The index of the cache
+
+- **How it showed:** in a unit test, one flipped bit in the tag of a slot made a live key absent, since a complete table also answers for the keys that it lacks.
+- **Fix:** one bit of the tag is now the parity of the slot. A lookup, a deletion and a resize verify each slot that they read, and a failure counts as an altered entry.
+- **Limit:** an even number of flipped bits in one slot passes. The filter of evicted keys has no check.
+- **Cost:** no memory. In three alternating runs with 200,000 keys on a busy machine, a cached read took 1,486, 1,094 and 1,178 ns instead of 2,051, 1,008 and 1,032.
+  That of an absent key took 653, 670 and 648 ns instead of 694, 442 and 567.
+- **Test:** `TestFlippedBitInAnIndexSlotChangesNoResult` in `mvcc` fails without the fix.
+
 ## Open
 
 A checksum can reject only the bytes that a read visits, and only if they changed after it was computed. These remain until the next comparison:
@@ -32,11 +41,19 @@ A checksum can reject only the bytes that a read visits, and only if they change
 | Alteration | Why | Would need |
 |---|---|---|
 | It keeps a checksum valid, or precedes its computation | The replica holds a valid record, and has no evidence against it. | Every read, page and feed from a majority. Two replicas that differ still could not tell which is right. |
-| A record's key or revision changes so that a seek passes it, or a slot of an index in memory changes | The read visits no altered byte. A scan over the new position finds the record. | The same, or a hash tree over all keys |
-| Block counts, the change log, marks and the deadline index | Not built | A checksum in each of these records |
-| The metadata of a record from before format 5 | It gets a checksum with its next write or move. | A rewrite of all records |
+| A record's key or revision changes so that a seek passes it, or a Bloom filter or an index of Pebble or the write buffer changes | The read visits no altered byte. A scan over the new position finds the record. | The same, or a hash tree over all keys |
+| Block counts, the change log, marks and the deadline index | They have no checksum. | A checksum in each of these records |
+| The metadata of a record from before format 5 | It gets a checksum with its next write or move. | A rewrite of all records and the change log |
 
-None of these was tried. Only for the first is it shown that one replica cannot detect the alteration.
+Only for the first is it shown that one replica cannot detect the alteration. For the others a fix is possible, but was too large for the remaining time. One small design was built for each, and none sufficed:
 
-`TestKnownIssueAlteredRecordIsServedUntilAComparison` shows the first, and `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison` the second.
+| Alteration | Built | Result |
+|---|---|---|
+| A key | A point read that finds nothing verifies the records on both sides | With the altered record at its new sorted position among 1,000 keys, it detected 8 of 160 flipped bits. An uncached read of an absent key bypasses the Bloom filters, and took 7.5 to 9.7 µs instead of 2.7 to 6.2 (three alternating runs). A flip inside a block that is already sorted was not tested. |
+| A count | A checksum in each block record and count page | It rejects an altered record, and the other tests of `mvcc` and `replica` pass. But counts are served from `blockSummaries` and written from `blockDirectory`, and a flip in either still gave 39 keys for 40. Those need a check at each change, and a false alarm would hit all replicas at once. The stored format was not changed for a third of a fix. |
+| Metadata from before format 5 | A rewrite of all version keys | It took 8.5 to 9.1 µs of CPU for each record of 1 KiB (three runs of 200,000), and **a deleted key returned**. The change log names a replaced version by its former Pebble key, so the discard deleted the tombstone and missed that version. The rewrite must include the change log, in replicated steps. |
+
+`experiments/altered-keys.patch` has the first and the third, and `experiments/count-checksums.patch` the second, with their failing tests. Nothing was built for the change log, the marks, the deadline index or the filters.
+
+`TestKnownIssueAlteredRecordIsServedUntilAComparison` shows the first open alteration, and `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison` the second.
 In `mvcc`, `TestKnownIssueAlteredBlockCountIsServed` shows the third for a count, and `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` the fourth.

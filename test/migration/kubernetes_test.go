@@ -75,13 +75,20 @@ func scaleDeployment(t *testing.T, server *kube.APIServer, informer *podInformer
 
 // createBumpedEtcd follows the instructions of `kshard restore --to-etcd`.
 func createBumpedEtcd(t *testing.T, backupPath string) (endpoint string) {
-	directory, emptyEndpoint := t.TempDir(), harness.StartEtcd(t)
+	emptyEndpoint := harness.StartEtcd(t)
 	_, err := harness.RunCommand(harness.NewContext(t), harness.BuildKshard(t), "restore", backupPath, "--to-etcd", "--endpoints", emptyEndpoint)
 	require.ErrorContains(t, err, "resourceVersions would go backwards")
+	return startEtcdAtRevision(t, emptyEndpoint, parseNumber(t, err.Error(), "--bump-revision"))
+}
+
+// startEtcdAtRevision returns the endpoint of a copy of the etcd at emptyEndpoint that continues above revision.
+func startEtcdAtRevision(t *testing.T, emptyEndpoint string, revision int64) string {
+	t.Helper()
+	directory := t.TempDir()
 	snapshotPath, dataDirectory := filepath.Join(directory, "empty.db"), filepath.Join(directory, "data")
 	harness.RequireCommand(t, harness.BuildEtcdctl(t), "--endpoints", emptyEndpoint, "snapshot", "save", snapshotPath)
 	harness.RequireCommand(t, harness.BuildEtcdutl(t), "snapshot", "restore", snapshotPath, "--data-dir", dataDirectory,
-		"--bump-revision", strconv.FormatInt(parseNumber(t, err.Error(), "--bump-revision"), 10), "--mark-compacted")
+		"--bump-revision", strconv.FormatInt(revision, 10), "--mark-compacted")
 	return harness.StartEtcd(t, "--data-dir="+dataDirectory)
 }
 
