@@ -24,6 +24,12 @@ const (
 	// A new feed that would overlap maxFeedOverlapCount others covers its whole namespace, type or route instead. That
 	// bounds the copies of an event that a replica sends.
 	maxFeedOverlapCount = 4
+	// feedOverheadBytes approximates the memory that a feed takes of its replica, apart from its span.
+	feedOverheadBytes = 1 << 10
+	// Once Hub.feedBytes reaches typeFeedThresholdBytes, a new feed covers its part of a type.
+	// From routeFeedThresholdBytes, it covers its whole route. That bounds the memory of the replicas.
+	typeFeedThresholdBytes  = 8 << 20
+	routeFeedThresholdBytes = 2 * typeFeedThresholdBytes
 	// An event always goes to guaranteedCopyCount sources. Between two merges, all feeds together make about
 	// maxExtraCopyCount further copies. That bounds the duration and the memory of a turn of the loop.
 	guaranteedCopyCount = 16
@@ -41,7 +47,7 @@ type feed struct {
 	sources []*source
 	// fullSourceCount is the number of sources that need all of route.
 	fullSourceCount int
-	// isWidened is true if route is wider than that of the first source, because of maxFeedOverlapCount.
+	// isWidened is true if route is wider than that of the first source; see selectFeedRoute.
 	isWidened bool
 	// waiters are the sources whose topics merge again at the next update.
 	waiters []*source
@@ -106,7 +112,7 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 	if f == nil {
 		f = &feed{hub: h, route: h.selectFeedRoute(route), values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
 		f.indexEntry, f.isWidened = h.feedIndex.Insert(f.route.Span, f), f.route != route
-		h.feeds = append(h.feeds, f)
+		h.feeds, h.feedBytes = append(h.feeds, f), h.feedBytes+f.getCost()
 		f.subscribe()
 	}
 	return f
@@ -114,11 +120,22 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 
 // selectFeedRoute returns the route of a new feed that covers route.
 func (h *Hub) selectFeedRoute(route keyspace.Route) keyspace.Route {
+	if h.feedBytes >= routeFeedThresholdBytes {
+		return h.widenRoute(route, "")
+	}
+	scope := h.state.GetLayout().FindSpanScope(route.Span)
+	if h.feedBytes >= typeFeedThresholdBytes && scope.Type != "" {
+		return h.widenRoute(route, scope.Type)
+	}
 	if h.feedIndex.CountOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
 		return route
 	}
-	scope := h.state.GetLayout().FindSpanScope(route.Span)
-	for _, part := range h.getRoutes(keyspace.NewPrefixSpan(cmp.Or(scope.Namespace, scope.Type))) {
+	return h.widenRoute(route, cmp.Or(scope.Namespace, scope.Type))
+}
+
+// widenRoute returns the part of prefix that contains route, or route if there is none.
+func (h *Hub) widenRoute(route keyspace.Route, prefix string) keyspace.Route {
+	for _, part := range h.getRoutes(keyspace.NewPrefixSpan(prefix)) {
 		if part.Shard == route.Shard && part.ContainsSpan(route.Span) {
 			return part
 		}
@@ -139,11 +156,14 @@ func (f *feed) shouldBeReplaced(now time.Duration) bool {
 	return false
 }
 
+func (f *feed) getCost() int { return feedOverheadBytes + len(f.route.Start) + len(f.route.End) }
+
 func (f *feed) close() {
 	if !f.isClosed {
 		f.isClosed = true
 		f.unsubscribe()
 		f.hub.feedIndex.Remove(f.indexEntry)
+		f.hub.feedBytes -= f.getCost()
 		f.hub.statistics.CachedBytes -= f.values.size
 		f.values = valueCache{}
 	}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,5 +109,32 @@ func TestOverlappingWatchesResumeAlthoughEachTurnIsLate(t *testing.T) {
 	c.requireComplete()
 	for _, topic := range m.hub.topics {
 		require.False(t, topic.isSuspended)
+	}
+}
+
+// Each feed takes memory of a replica.
+func TestDisjointWatchesShareFeedsAboveTheMemoryLimit(t *testing.T) {
+	const watchCount, paddingBytes = 2500, 4000
+	for format, limitBytes := range map[string]int{"/registry/pods/m%d/%s": typeFeedThresholdBytes, "/registry/type%d%s/k": routeFeedThresholdBytes} {
+		m := newModel(t, 1, Options{})
+		m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+		c := m.openClient()
+		formatKey := func(index int) string { return fmt.Sprintf(format, index, strings.Repeat("k", paddingBytes)) }
+		for index := range watchCount {
+			c.create(Request{Span: keyspace.NewKeySpan(formatKey(index))})
+		}
+		otherSpan := keyspace.NewKeySpan("/registry/leases/n1/k")
+		c.create(Request{Span: otherSpan})
+		m.RunFor(time.Second)
+		require.Equal(t, watchCount+1, m.hub.GetStatistics().Watches)
+		require.Less(t, m.hub.GetStatistics().Feeds, limitBytes/(2*paddingBytes), format)
+		for index := 0; index < watchCount; index += watchCount / 100 {
+			m.commit(false, formatKey(index))
+			m.RunFor(maintenanceInterval)
+		}
+		c.requireComplete()
+		require.Len(t, m.hub.feeds, 2, format)
+		require.Equal(t, otherSpan, m.hub.feedIndex.AppendMatches(nil, otherSpan.Start)[0].route.Span)
+		require.Equal(t, m.hub.feeds[0].getCost()+m.hub.feeds[1].getCost(), m.hub.feedBytes)
 	}
 }

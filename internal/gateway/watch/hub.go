@@ -127,6 +127,8 @@ type Hub struct {
 	// excessSourceBytes is the sum of getExcessSourceBytes over the topics.
 	excessSourceBytes int64
 	feeds             []*feed
+	// feedBytes is the sum of getCost over the open feeds.
+	feedBytes int
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
 	feedIndex     keyspace.SpanIndex[*feed]
