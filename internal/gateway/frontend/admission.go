@@ -36,7 +36,8 @@ func (f *Frontend) findFlow(origin *callOrigin) flowID {
 		shard = uint64(routing.FindRoute(origin.key).Shard)
 	}
 	pool := shard<<8 | uint64(origin.kind)
-	return flowID{pool: pool, flow: maphash.Comparable(flowSeed, [...]uint64{pool, origin.connection, maphash.String(flowSeed, name)})}
+	group := maphash.Comparable(flowSeed, [...]uint64{pool, origin.connection, maphash.String(flowSeed, scope.Type)})
+	return flowID{pool: pool, group: group, flow: maphash.Comparable(flowSeed, [...]uint64{group, maphash.String(flowSeed, name)})}
 }
 
 // admitEarly admits a point call on the worker while the gateway has a backlog, so that a refused one is

@@ -128,6 +128,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
 	f.pending.shared, f.pending.usedBytes, f.pending.uploadBytes = options.Memory, map[uint64]int64{}, map[uploadKey]int64{}
+	f.pending.groupCounts = map[uint64]int64{}
 	f.pending.root = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)

@@ -163,3 +163,34 @@ func TestLargeRequestsWaitAtTheirClient(t *testing.T) {
 	}
 	group.Wait()
 }
+
+func TestFloodWithOneCallPerNamespaceLeavesMemoryForOtherConnectionsAndTypes(t *testing.T) {
+	const callCount, otherCallCount = 20_000, 8
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(callCount * callOverheadBytes)})
+	var charges []charge
+	tryAdmitList := func(connection uint64, key string) bool {
+		held := f.pending.tryAcquire(f.findFlow(&callOrigin{kindList, "List", key, connection}), key, callOverheadBytes)
+		charges = append(charges, held)
+		return held.cost > 0
+	}
+	f.runOnLoop(func() {
+		for index := range callCount {
+			tryAdmitList(1, fmt.Sprint("/registry/configmaps/n", index, "/"))
+		}
+		assert.False(t, tryAdmitList(1, "/registry/configmaps/other/"), "list of the flood")
+		assert.Greater(t, f.pending.root.GetUsed(), f.pending.root.GetLimit()/2, "memory of the flood")
+		for range otherCallCount {
+			assert.True(t, tryAdmitList(2, "/registry/configmaps/other/"), "list of another connection")
+			assert.True(t, tryAdmitList(1, "/registry/controllers/other/"), "list of another type")
+		}
+		for connection := range uint64(callCount) {
+			tryAdmitList(connection, "/registry/configmaps/other/")
+		}
+		assert.Less(t, f.pending.root.GetUsed(), f.pending.root.GetLimit()*3/5, "memory of the pool")
+		for index := range charges {
+			f.pending.release(&charges[index])
+		}
+		assert.Empty(t, f.pending.usedBytes)
+		assert.Empty(t, f.pending.groupCounts)
+	})
+}

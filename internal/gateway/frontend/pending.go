@@ -18,6 +18,10 @@ const (
 	flowShare = 2.0 / 3
 	// A flow is light while it holds less than 1/lightFlowDivisor of the amount by which the free memory exceeds its pool.
 	lightFlowDivisor = 64
+	// A group is light by the same rule, with its pool weighted by lightGroupPoolWeight, while it also holds at most
+	// 1/lightGroupDivisor of the mean of that pool's groups.
+	lightGroupPoolWeight = 0.75
+	lightGroupDivisor    = 4
 	// A key is light while it holds at most 1/lightKeyDivisor of the headroom of its flow.
 	lightKeyDivisor = 4
 	// Calls are attributed to no pool while those without one hold less than 1/unattributedDivisor of the
@@ -45,7 +49,9 @@ const (
 type flowID struct {
 	// pool identifies the calls of one kind to one shard.
 	pool uint64
-	// flow identifies the connection, the type and the namespace too. An API server sends the calls of all its
+	// group identifies the connection and the type too.
+	group uint64
+	// flow identifies the group and the namespace. An API server sends the calls of all its
 	// users for one type on one connection, so the namespace stands for the user.
 	flow uint64
 }
@@ -60,9 +66,11 @@ type pendingLimiter struct {
 	// and which does not wait for the uploads of its own client.
 	hasStarvedFlow atomic.Bool
 
-	// mutex guards usedBytes, which has the positive usage of each flowID.pool, flowID.flow and charge.key.
-	mutex     sync.Mutex
-	usedBytes map[uint64]int64
+	// mutex guards usedBytes, which has the positive usage of each field of a flowID and of each charge.key, and
+	// groupCounts, which has the number of each pool's groups in usedBytes.
+	mutex       sync.Mutex
+	usedBytes   map[uint64]int64
+	groupCounts map[uint64]int64
 
 	// The remaining fields belong to the loop. waiting holds the large requests that are still at their clients.
 	waiting          flowcontrol.FairQueue[flowID, *largeRequest]
@@ -94,12 +102,12 @@ func (l *pendingLimiter) tryAcquire(flow flowID, key string, cost int64) charge 
 	keyHash := flow.flow ^ maphash.String(flowSeed, key)
 	requiredBytes := cost
 	if keyBytes := l.getUsedBytes(keyHash); keyBytes > 0 {
-		if repeated := (flowID{pool: flow.pool, flow: ^flow.flow}); l.hasHeadroom(repeated, cost) {
+		if repeated := (flowID{pool: flow.pool, group: flow.group, flow: ^flow.flow}); l.hasHeadroom(repeated, cost) {
 			return l.acquire(charge{repeated, keyHash, cost})
 		}
 		requiredBytes = lightKeyDivisor * (keyBytes + cost)
 	}
-	if !l.hasHeadroom(flow, requiredBytes) {
+	if !l.hasHeadroom(flow, requiredBytes) && !l.isLightGroup(flow, cost) {
 		return charge{}
 	}
 	return l.acquire(charge{flow, keyHash, cost})
@@ -112,8 +120,21 @@ func (l *pendingLimiter) hasHeadroom(flow flowID, cost int64) bool {
 	poolBytes, flowBytes := l.usedBytes[flow.pool], l.usedBytes[flow.flow]
 	l.mutex.Unlock()
 	poolHeadroom := poolShare*float64(poolBytes+l.root.GetHeadroom()) - float64(poolBytes)
-	freeBytes := min(l.shared.GetHeadroom(), l.root.GetLimit()-l.root.GetUsed())
-	return poolBytes == 0 || flowBytes+cost <= max(int64(flowShare*(float64(flowBytes)+poolHeadroom)), (freeBytes-poolBytes)/lightFlowDivisor)
+	return poolBytes == 0 || flowBytes+cost <= max(int64(flowShare*(float64(flowBytes)+poolHeadroom)), (l.getFreeBytes()-poolBytes)/lightFlowDivisor)
+}
+
+// isLightGroup reports whether the group of flow stays light with cost. Such a group is admitted even if the light
+// flows of other groups have filled its pool.
+func (l *pendingLimiter) isLightGroup(flow flowID, cost int64) bool {
+	l.mutex.Lock()
+	poolBytes, groupBytes, groupCount := l.usedBytes[flow.pool], l.usedBytes[flow.group]+cost, l.groupCounts[flow.pool]
+	l.mutex.Unlock()
+	return groupBytes*groupCount <= poolBytes/lightGroupDivisor &&
+		groupBytes <= (l.getFreeBytes()-int64(lightGroupPoolWeight*float64(poolBytes)))/lightFlowDivisor
+}
+
+func (l *pendingLimiter) getFreeBytes() int64 {
+	return min(l.shared.GetHeadroom(), l.root.GetLimit()-l.root.GetUsed())
 }
 
 // isIdle reports whether usedBytes has no entry for hash.
@@ -139,6 +160,12 @@ func (l *pendingLimiter) addUsage(held charge, cost int64) {
 	defer l.mutex.Unlock()
 	flowcontrol.AddUsage(l.usedBytes, held.flow.pool, cost)
 	flowcontrol.AddUsage(l.usedBytes, held.flow.flow, cost)
+	switch flowcontrol.AddUsage(l.usedBytes, held.flow.group, cost); l.usedBytes[held.flow.group] {
+	case cost:
+		flowcontrol.AddUsage(l.groupCounts, held.flow.pool, 1)
+	case 0:
+		flowcontrol.AddUsage(l.groupCounts, held.flow.pool, -1)
+	}
 	if held.key != 0 {
 		flowcontrol.AddUsage(l.usedBytes, held.key, cost)
 	}
