@@ -42,6 +42,27 @@ func TestDisconnectMovesAtMostOneWaiter(t *testing.T) {
 	})
 }
 
+func TestPacedWatchersDecodeTheLastEventOnce(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	for range 2 {
+		c.create(Request{Span: getNamespaceSpan(2), SkipsPuts: true})
+	}
+	m.RunFor(settleTime)
+	m.gateway.Run(func() {
+		log, watchers := &m.hub.topics[0].log, m.hub.topics[0].watchers
+		require.Len(t, watchers, 2)
+		event := newSizedEvent(domain.Event{Current: domain.KeyValue{ModRevision: log.through + 1, Version: 1, Value: []byte("\x00k8s\x00")}})
+		log.appendEvent(event)
+		for _, w := range watchers {
+			w.pace.isOverLimit = true
+			w.waitForPace()
+			require.True(t, w.pace.isProtobuf)
+			event.event.Current.Value = nil // A second decoding would find no protobuf value.
+		}
+	})
+}
+
 func TestFilterDoesNotVisitDiscardedEvents(t *testing.T) {
 	for _, skipsPuts := range []bool{false, true} {
 		w := &watcher{Request: Request{SkipsPuts: skipsPuts, SkipsDeletes: !skipsPuts}, topic: &topic{}}

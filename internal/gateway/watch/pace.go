@@ -29,6 +29,14 @@ func hasProtobufValue(event *etcdwire.Event) bool {
 	return err == nil && bytes.HasPrefix(value, []byte("k8s\x00"))
 }
 
+// endsWithProtobufValue is hasProtobufValue for the last event of the log, which it decodes once for all watchers.
+func (t *topic) endsWithProtobufValue() bool {
+	if last := len(t.log.events) - 1; t.log.getRevision(last) != t.decodedRevision {
+		t.decodedRevision, t.isProtobuf = t.log.getRevision(last), hasProtobufValue(t.log.events[last])
+	}
+	return t.isProtobuf
+}
+
 // pace limits how fast a watcher catches up. An API server reads its stream at once and
 // queues the events that it has not decoded without bound, so flow control does not protect it.
 //
@@ -108,8 +116,8 @@ func (w *watcher) isNearlyLive() bool {
 func (w *watcher) waitForPace() bool {
 	loop, p := w.topic.hub.loop, &w.pace
 	now := w.topic.countWrites(loop.GetTime())
-	if events := w.topic.log.events; len(events) > 0 && p.isOverLimit {
-		p.isProtobuf = hasProtobufValue(events[len(events)-1])
+	if len(w.topic.log.events) > 0 && p.isOverLimit {
+		p.isProtobuf = w.topic.endsWithProtobufValue()
 	}
 	rate := w.getCatchUpRate(now)
 	p.bucket.Take(float64(p.uncheckedBytes))

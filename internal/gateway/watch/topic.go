@@ -33,6 +33,9 @@ type topic struct {
 	log    eventLog
 	writes writeMeter
 	sample writeSample
+	// isProtobuf is the result of hasProtobufValue for the last event at decodedRevision.
+	isProtobuf      bool
+	decodedRevision domain.Revision
 	// trimOffset was log.endOffset at the end of the last interval of writes.
 	trimOffset int64
 	// unmergedBytes is the size of the events in sources.
