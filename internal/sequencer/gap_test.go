@@ -11,9 +11,20 @@ import (
 )
 
 func TestNoRevisionOfGapIsIssuedBeforeItsRemoval(t *testing.T) {
+	checkGapIsNotIssued(t, func(state *cluster.Sequencer, gap cluster.RevisionGap) { state.Gap = gap })
+}
+
+func TestNoRevisionOfRestartGapIsIssuedBeforeItsRemoval(t *testing.T) {
+	checkGapIsNotIssued(t, func(state *cluster.Sequencer, gap cluster.RevisionGap) {
+		state.RestartGaps = []cluster.RevisionGap{gap}
+	})
+}
+
+func checkGapIsNotIssued(t *testing.T, addGap func(*cluster.Sequencer, cluster.RevisionGap)) {
+	t.Helper()
 	c, gap := newTestCluster(t, 1, 3), cluster.RevisionGap{Start: 100, End: 1000}
 	c.catalogDelay = 10 * time.Millisecond
-	c.changeState(func(state *cluster.State) { state.Sequencer.Gap = gap })
+	c.changeState(func(state *cluster.State) { addGap(&state.Sequencer, gap) })
 	c.startMembers(1, 2, 3)
 	writer, importer := c.startNode(10, 0), c.startNode(11, 0)
 	var allocated domain.Revision
@@ -25,6 +36,8 @@ func TestNoRevisionOfGapIsIssuedBeforeItsRemoval(t *testing.T) {
 	require.LessOrEqual(t, current, gap.Start)
 	require.Zero(t, allocated)
 
-	c.changeState(func(state *cluster.State) { state.Sequencer.Gap = cluster.RevisionGap{} })
+	c.changeState(func(state *cluster.State) {
+		state.Sequencer.Gap, state.Sequencer.RestartGaps = cluster.RevisionGap{}, nil
+	})
 	c.waitUntil(func() bool { return isAdvanced && allocated > gap.Start })
 }

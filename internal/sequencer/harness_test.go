@@ -146,7 +146,7 @@ func (n *testNode) StartMember(task *eventloop.Task, epoch uint64, member cluste
 	return counter, err
 }
 
-func (n *testNode) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error {
+func (n *testNode) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision, _ bool) error {
 	return n.executeCommand(task, epoch, false, func(state *cluster.State) {
 		state.Sequencer.Ceiling = max(state.Sequencer.Ceiling, counter+cluster.CeilingStep)
 	})

@@ -16,8 +16,8 @@ const catalogRetryDelay = 20 * time.Millisecond
 type Catalog interface {
 	// StartMember returns the member's initial counter. It fails unless epoch is open.
 	StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error)
-	// RaiseCeiling moves the ceiling far above counter. It fails unless epoch is open.
-	RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error
+	// RaiseCeiling moves the ceiling far above counter, and removes the gaps. It fails unless epoch is open.
+	RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision, keepsInitialGap bool) error
 	// SealEpoch makes all later starts and raises of epoch fail.
 	SealEpoch(task *eventloop.Task, epoch uint64) error
 	// OpenEpoch starts the successor of the sealed epoch previous, above its ceiling.
@@ -54,6 +54,8 @@ type Member struct {
 	headroom domain.Revision
 	// isNearGap is true from a request close to cluster.Sequencer.Gap until a raise has removed that.
 	isNearGap bool
+	// isNearRestartGap is the same for cluster.Sequencer.RestartGaps.
+	isNearRestartGap bool
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
 
@@ -84,13 +86,14 @@ func (m *Member) updateCeiling() {
 	switch state := &m.view.GetState().Sequencer; {
 	case state.Epoch == m.epoch:
 		m.ceiling, m.isNearGap = state.Ceiling, m.isNearGap && state.Gap.End > 0
+		m.isNearRestartGap = m.isNearRestartGap && len(state.RestartGaps) > 0
 	case state.Epoch > m.epoch:
 		m.stoppedEpoch = max(m.stoppedEpoch, state.Epoch-1)
 	}
 }
 
 func (m *Member) isNearCeiling() bool {
-	return m.isNearGap || m.ceiling-m.counter < m.headroom+m.view.GetState().GetCeilingStep()/2
+	return m.isNearGap || m.isNearRestartGap || m.ceiling-m.counter < m.headroom+m.view.GetState().GetCeilingStep()/2
 }
 
 func (m *Member) maintainMembership(task *eventloop.Task) {
@@ -116,7 +119,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
 			}
 		case isOpen && state.Epoch == m.epoch && m.isNearCeiling():
-			err = m.catalog.RaiseCeiling(task, m.epoch, m.counter+m.headroom)
+			err = m.catalog.RaiseCeiling(task, m.epoch, m.counter+m.headroom, m.isNearRestartGap && !m.isNearGap)
 		default:
 			m.wakeup.Wait(task, time.Minute)
 		}
@@ -183,6 +186,12 @@ func (m *Member) reserveValues(floor domain.Revision, count int64) bool {
 	}
 	if gap := m.view.GetState().Sequencer.Gap; gap.Overlaps(start, 2*last) {
 		m.isNearGap = true
+		if m.wakeup.Broadcast(); gap.Overlaps(start, last) {
+			return false
+		}
+	}
+	if gap := m.view.GetState().Sequencer.FindRestartGap(start); gap.Overlaps(start, last+cluster.InitialGapStart/2) {
+		m.isNearRestartGap = true
 		if m.wakeup.Broadcast(); gap.Overlaps(start, last) {
 			return false
 		}

@@ -13,7 +13,7 @@ If the gap is still there, the import keeps the history inside it.
 Not built: a catalog flag that gateways set before their first answer, which would have to hold back every kind of request and watch; and a high first revision, which
 `max_history_age` would turn into a compaction revision above etcd's.
 
-History still expires where both clusters may really have issued the same revisions: if etcd's revision is between 2^20 and the restarted cluster's.
+History still expires where both clusters may really have issued the same revisions: in the 256 that follow each restart.
 It also expires below the cluster's revision once the gap is gone, which an earlier attempt or an abort can cause without a restart.
 
 No fix is possible for a revision R that both have issued. A client that listed the empty cluster at R and one that listed etcd at R send the same watch request.
@@ -24,15 +24,12 @@ The first lacks all imported objects and must expire, so the second expires too.
 **Tests.** `TestImportKeepsRevisionsHistoryAndTTLs`, with its restart restored and without its padding writes, and `TestNoRevisionOfGapIsIssuedBeforeItsRemoval`.
 `TestImportKeepsHistoryAtRevisionsThatBothClustersIssued` shows the case without a fix, and is expected to fail.
 
-## Open: revisions above 2^20 that a restart has only skipped
+## Revisions above 2^20 that a restart has only skipped
 
-A fix is possible. It was built, and is not part of the product: `experiments/restart-gaps.patch` adds a gap for each of up to 64 member starts. Members stay out of those as they do of the first,
-and any raise of the ceiling removes them. A raise that only they have caused keeps the first gap. After applying it, update the golden formats of `catalog` and `ingest`.
+`Sequencer.RestartGaps` has a gap for each of up to 64 member starts. Members stay out of those as they do of the first,
+and any raise of the ceiling removes them. A raise that only they have caused keeps the first gap.
 
-- **Result:** with etcd at 1.5 × 2^20 and two restarts of the cluster, the watch resumed in 3 of 3 runs. Without the patch it expired in 10 of 10. The short tests of `sequencer` and `catalog` pass.
+- **Result:** with etcd at 1.5 × 2^20 and two restarts of the cluster, the watch resumed in 3 of 3 runs. Without them it expired in 10 of 10.
 - **Wrong first:** the first ceiling is 2^20 + 1, one above the end of the first gap, so no further gap was added.
-- **Cost:** by calculation, a little-used cluster that has restarted stops after about 32 writes until the catalog has committed a raise. Today it has 2^20 revisions for that.
-- **Why it is left out:** it adds a refusal to the sequencer's allocations and a catalog command after early restarts. No time remained for an independent tester or a search of seeds.
-  A mistake there stops all writes, whereas the bug costs one relist.
-
-`TestImportKeepsHistoryAtRevisionsThatASecondRestartSkipped` shows it, and is expected to fail.
+- **Cost:** by calculation, a little-used cluster that has restarted stops after about 32 writes until the catalog has committed a raise.
+- **Tests:** `TestImportKeepsHistoryAtRevisionsThatASecondRestartSkipped` was the expected failure. `TestNoRevisionOfRestartGapIsIssuedBeforeItsRemoval` covers the members.

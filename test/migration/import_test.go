@@ -239,3 +239,19 @@ func checkEtcdMetric(endpoint, expectedLine string) error {
 	}
 	return err
 }
+
+func TestImportKeepsHistoryAtRevisionsThatASecondRestartSkipped(t *testing.T) {
+	t.Parallel()
+	const skippedRevision = 1<<20 + 1<<19
+	endpoint, cluster := startEtcdAtRevision(t, harness.StartEtcd(t), skippedRevision), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	cluster.Restart(t)
+	cluster.Restart(t)
+	running := startImport(t, cluster, endpoint)
+	revision := putValue(t, harness.NewClient(t, []string{endpoint}), eventKey, "event")
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
+	response := <-harness.NewClient(t, cluster.Endpoints).Watch(harness.NewContext(t), eventKey, clientv3.WithRev(revision))
+	require.NoError(t, response.Err())
+	require.Len(t, response.Events, 1)
+	require.Equal(t, revision, response.Events[0].Kv.ModRevision)
+}

@@ -46,6 +46,18 @@ type Sequencer struct {
 	// Gap lies between the first revisions of a new cluster and those that follow a restart. It proves to an import
 	// that no client has them. The first raise of the ceiling removes it.
 	Gap RevisionGap `json:"gap,omitzero" since:"5"`
+	// RestartGaps has one gap for each later skip to the ceiling, in ascending order. A raise removes all of them.
+	RestartGaps []RevisionGap `json:"restart_gaps,omitempty" since:"5"`
+}
+
+// FindRestartGap returns the first of RestartGaps that ends above revision, or zero.
+func (s *Sequencer) FindRestartGap(revision domain.Revision) RevisionGap {
+	for _, gap := range s.RestartGaps {
+		if revision < gap.End {
+			return gap
+		}
+	}
+	return RevisionGap{}
 }
 
 // InitialGapStart leaves a new cluster enough revisions for a few moves.

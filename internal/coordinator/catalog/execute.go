@@ -55,8 +55,8 @@ func (c *Client) StartMember(task *eventloop.Task, epoch uint64, member cluster.
 }
 
 // RaiseCeiling implements sequencer.Catalog.
-func (c *Client) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error {
-	_, err := c.Execute(task, raiseCeiling{Epoch: epoch, Counter: counter})
+func (c *Client) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision, keepsInitialGap bool) error {
+	_, err := c.Execute(task, raiseCeiling{Epoch: epoch, Counter: counter, KeepsInitialGap: keepsInitialGap})
 	return err
 }
 

@@ -53,7 +53,7 @@ func (c foundCluster) apply(t *transaction) error {
 	t.Shards, t.LastReplicaSerial = []cluster.Shard{group}, uint32(len(group.Replicas))
 	t.Sequencer = cluster.Sequencer{Ceiling: 1, IsSealed: true}
 	if t.GetFormatVersion() >= codec.Version5 {
-		t.Sequencer.Gap = cluster.RevisionGap{Start: cluster.InitialGapStart, End: t.GetCeilingStep()}
+		t.Sequencer.Gap = cluster.RevisionGap{Start: cluster.InitialGapStart, End: t.Sequencer.Ceiling + t.GetCeilingStep()}
 	}
 	return openEpoch{}.apply(t)
 }

@@ -16,6 +16,24 @@ func (t *transaction) raiseCeilingAbove(revision domain.Revision) error {
 	return nil
 }
 
+// maxRestartGapCount bounds the state of a cluster that restarts without being used.
+const maxRestartGapCount = 64
+
+// raiseCeilingAfterSkip is raiseCeilingAbove for counters that continue at base. It adds a gap if the last one ends there.
+func (t *transaction) raiseCeilingAfterSkip(base domain.Revision) error {
+	if err := t.raiseCeilingAbove(base); err != nil {
+		return err
+	}
+	gaps, last := t.Sequencer.RestartGaps, t.Sequencer.Gap
+	if len(gaps) > 0 {
+		last = gaps[len(gaps)-1]
+	}
+	if last.End > 0 && last.End == base && len(gaps) < maxRestartGapCount {
+		t.Sequencer.RestartGaps = append(slices.Clip(gaps), cluster.RevisionGap{Start: base + cluster.InitialGapStart, End: t.Sequencer.Ceiling})
+	}
+	return nil
+}
+
 func (t *transaction) checkOpenEpoch(epoch uint64) error {
 	if t.Sequencer.Epoch != epoch || t.Sequencer.IsSealed {
 		return newError(ErrConflict, "sequencer epoch %d is not open", epoch)
@@ -42,7 +60,7 @@ func (c startMember) apply(t *transaction) error {
 		return newError(ErrConflict, "node %d with disk %x is not a member of sequencer epoch %d", c.Member.Node, c.Member.Disk, c.Epoch)
 	case sequencer.Members[index].HasStarted:
 		t.value = uint64(sequencer.Ceiling)
-		return t.raiseCeilingAbove(sequencer.Ceiling)
+		return t.raiseCeilingAfterSkip(sequencer.Ceiling)
 	}
 	sequencer.Members = slices.Clone(sequencer.Members)
 	sequencer.Members[index].HasStarted, t.value = true, uint64(sequencer.Base)
@@ -53,13 +71,17 @@ func (c startMember) apply(t *transaction) error {
 type raiseCeiling struct {
 	Epoch   uint64
 	Counter domain.Revision
+	// KeepsInitialGap removes only Sequencer.RestartGaps.
+	KeepsInitialGap bool `json:",omitempty" since:"5"`
 }
 
 func (c raiseCeiling) apply(t *transaction) error {
 	if err := t.checkOpenEpoch(c.Epoch); err != nil {
 		return err
 	}
-	t.Sequencer.Gap = cluster.RevisionGap{}
+	if t.Sequencer.RestartGaps = nil; !c.KeepsInitialGap {
+		t.Sequencer.Gap = cluster.RevisionGap{}
+	}
 	return t.raiseCeilingAbove(min(c.Counter, t.Sequencer.Ceiling))
 }
 
@@ -89,6 +111,6 @@ func (c openEpoch) apply(t *transaction) error {
 	if t.NeedsChecksumRevision() {
 		t.ChecksumRevision = base + 1
 	}
-	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds(), Gap: t.Sequencer.Gap}
-	return t.raiseCeilingAbove(base)
+	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds(), Gap: t.Sequencer.Gap, RestartGaps: t.Sequencer.RestartGaps}
+	return t.raiseCeilingAfterSkip(base)
 }

@@ -172,6 +172,9 @@ func findIssuedRevision(described *ingest.Reply, sourceRevision domain.Revision)
 	if gap := described.State.Sequencer.Gap; sourceRevision < gap.End {
 		return min(described.Revision, gap.Start)
 	}
+	if gap := described.State.Sequencer.FindRestartGap(sourceRevision); gap.End > 0 {
+		return min(described.Revision, gap.Start)
+	}
 	return described.Revision
 }
 
