@@ -1,0 +1,1 @@
+../operations-fixes/operator_harness.py
