@@ -162,6 +162,46 @@ func TestOverrideOmitsANodeThatHasNotAnsweredTheProposer(t *testing.T) {
 	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
 }
 
+// Node 1 is down while the owner drops node 9, so it still lists that node at its return.
+func TestKnownIssueProposerThatWasDownAddsAZoneThatTheOwnerHasDropped(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.nodes[0], c.added[2])
+	c.RunFor(2 * witnessSilenceTimeout)
+	crashNodes(c.owner)
+	c.RunFor(2 * maintenanceInterval)
+	c.restartNodes(c.nodes[0])
+	c.waitForSilence()
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner), "has no leader")
+}
+
+// The proposers restart within witnessSilenceTimeout of the failure of node 9, so they list it for longer than the owner.
+func TestKnownIssueProposersThatRestartedEarlierAddAZoneThatTheOwnerHasDropped(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.added[2])
+	c.RunFor(witnessSilenceTimeout * 2 / 3)
+	c.restartNodes(c.nodes[:2]...)
+	c.RunFor(witnessSilenceTimeout / 3)
+	c.waitForSilence()
+	crashNodes(c.owner)
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner), "has no leader")
+}
+
+// The first override has three answering domains, so it omits node 9. The proposers restart before node 4 is removed.
+func TestKnownIssueRemovalAfterARestartOfTheProposersOmitsAReturningZone(t *testing.T) {
+	c := startOverrideTest(t)
+	c.witnesses.StorageNodes = []domain.NodeID{4, 7, 8, 9}
+	c.waitForSilence()
+	c.crashOwnerZone()
+	c.RunFor(2 * witnessSilenceTimeout)
+	c.restartNodes(c.nodes[:2]...)
+	c.waitForSilence()
+	crashNodes(c.former...)
+	c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]), "has no leader")
+}
+
 func (c overrideTest) crashOwnerZone() {
 	crashNodes(c.owner, c.added[2])
 	c.owner.bootRecord = nil

@@ -11,7 +11,7 @@
 ## Open
 
 Both cases need a restart of all proposers before their first override, and then the failure of a second zone. Starting the absent nodes ends the outage.
-A fix needs a stored record of the list at the start of each absence, and was not tried.
+A fix needs a stored record of the absent coordinator's list. [N451](N451-earlier-restart-keeps-dead-zone.md#the-attempt) describes an unfinished attempt.
 
 - The proposers restart after they have dropped the silent zone, an interval of about 2 s. The override then omits that zone: `TestKnownIssueProposersWithoutAListOfTheSilentZoneOmitIt`.
 - The last override is from an earlier absence, and lists a zone that has failed since: `TestKnownIssueOverrideOfAnEarlierAbsenceAddsADeadZone`.
