@@ -1,0 +1,1 @@
+../operator-procedures/small_disks.py
