@@ -10,4 +10,5 @@
 - **Rejected by reasoning:** forcing the transfer. The slower successor would return the leadership after 2 s.
 - **Cost:** while a shard's majority is unreachable, each ping of a coordinator to one of its silent nodes tries up to two further relays.
 - **Wrong first:** a test in which one coordinator reached the shards and had a fast quorum. It became the leader, and the test passed without the fix.
-- **Test:** `TestFastCatalogLeaderThatLacksAllShardsFinishesAMove` in `internal/simulation` fails without the fix. The seed passes.
+- **Wrong second:** relays after 1.5 s, as for a gateway. They preceded the ordinary transfer, so the leader stayed on relays, and `TestLeadersTransferWorkThatTheyCannotFinish` failed. A coordinator now waits 6 s.
+- **Test:** `TestFastCatalogLeaderThatLacksAllShardsFinishesAMove` in `internal/simulation` fails without the fix. The seed passed with the first version.

@@ -252,15 +252,27 @@ func (p *Prober) drawRelays(l *link, candidates []domain.NodeID) []domain.NodeID
 	}), relayCandidateCount)
 }
 
+// coordinatorRelayLatency lets the controller move the catalog's leadership first. It takes a relayed shard for a reachable one.
+const coordinatorRelayLatency = 4 * unreachableLatency
+
 // needsCoordinatorRelay reports whether this node is a gateway that lacks the majority of one of the peer's shards. Each
 // other gateway may lack a shard too, but both a gateway and a leader have direct links to a majority of the coordinators.
 // A coordinator needs the same, since it keeps the catalog's leadership if its successors are far slower. That excludes
 // its Raft peers, which must have the same candidates as it has.
 func (p *Prober) needsCoordinatorRelay(l *link, isRaftPeer bool) bool {
 	self := p.state.FindNode(p.loop.ID)
-	callsShards := self != nil && (self.HasRole(cluster.RoleGateway) || self.HasRole(cluster.RoleCoordinator) && !isRaftPeer)
-	return callsShards && slices.ContainsFunc(p.state.Shards, func(shard cluster.Shard) bool {
-		return shard.HasReplicaOn(l.node) && GetMajorityLatency(p.loop, listVoterNodes(shard), (*eventloop.Path).GetLatency) >= unreachableLatency
+	if self == nil {
+		return false
+	}
+	minLatency := unreachableLatency
+	if !self.HasRole(cluster.RoleGateway) {
+		if !self.HasRole(cluster.RoleCoordinator) || isRaftPeer {
+			return false
+		}
+		minLatency = coordinatorRelayLatency
+	}
+	return slices.ContainsFunc(p.state.Shards, func(shard cluster.Shard) bool {
+		return shard.HasReplicaOn(l.node) && GetMajorityLatency(p.loop, listVoterNodes(shard), (*eventloop.Path).GetLatency) >= minLatency
 	})
 }
 
