@@ -138,6 +138,7 @@ func (h *Host) loadRecords() error {
 	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: domain.DiskID(h.loop.Random.Uint64()>>12 + 1)}
 	var marks markList
 	var overrides overrideRecord
+	var ownerLists ownerListRecord
 	var history startHistory
 	var storageWitnesses storageWitnessRecord
 	h.writer.bootRecord = nil
@@ -151,7 +152,7 @@ func (h *Host) loadRecords() error {
 	}
 	for key, value := range map[string]codec.Coder{
 		diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, startsKey: &history, suspicionKey: &h.suspicion.suspicionRecord,
-		storageWitnessesKey: &storageWitnesses, overridesKey: &overrides,
+		storageWitnessesKey: &storageWitnesses, overridesKey: &overrides, ownerListsKey: &ownerLists,
 	} {
 		if data := h.log.GetValue(key); data != nil {
 			if err := codec.Decode(data, value); err != nil {
@@ -166,7 +167,7 @@ func (h *Host) loadRecords() error {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
 	h.witness.reset(record, h.loop.Random.Uint64(), marks, overrides, history)
-	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}, hasAnsweredByNode: map[domain.NodeID]bool{}}
+	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}, sentVersionsByNode: map[domain.NodeID]uint64{}, ownerLists: ownerLists}
 	h.witnessSelector.proposer = overrideProposer{host: h, presenceByNode: map[domain.NodeID]coordinatorPresence{}}
 	h.witnessSelector.setRecord(storageWitnesses)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}

@@ -16,6 +16,7 @@ func TestFormats(t *testing.T) {
 		"startHistory":         wiretest.NewZero[startHistory],
 		"storageWitnessRecord": wiretest.NewZero[storageWitnessRecord],
 		"overrideRecord":       wiretest.NewZero[overrideRecord],
+		"ownerListRecord":      wiretest.NewZero[ownerListRecord],
 		"drainedReplicaList":   wiretest.NewZero[drainedReplicaList],
 		"markList":             wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum", "raftMessage.deferral", "startHistory.isAccepted")

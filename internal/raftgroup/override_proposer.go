@@ -16,34 +16,11 @@ type overrideProposer struct {
 }
 
 type coordinatorPresence struct {
-	// ownerNodes are the coordinator's presumed storage witnesses when it was last reachable: those of this node.
-	ownerNodes []domain.NodeID
-	// confirmedNodes are the ownerNodes that had answered this process. A restart delays the removal of the others.
-	confirmedNodes []domain.NodeID
-	// hasAnswered is false if the coordinator had not answered this process, so that ownerNodes may be later than its own list.
-	hasAnswered bool
-	// overrideNodes are those of the last override before hasOverride became true.
-	overrideNodes []domain.NodeID
-	// list is the result of selectList when the coordinator was last reachable, or was last given an override.
+	// list is the result of selectOverrideList when the coordinator was last reachable, or was last given an override.
 	list     storageWitnessList
 	lastTime time.Duration
 	// hasOverride is true if this node has proposed one since lastTime.
 	hasOverride bool
-}
-
-// selectList calls selectOverrideList with the first presumption of the owner's nodes that yields a third domain.
-// A node that failed before the owner can block its read quorum, so the presumptions that may include one come last.
-func (p *coordinatorPresence) selectList(answering storageWitnessList, witnesses Witnesses) (list storageWitnessList, isUsable bool) {
-	presumptions := [][]domain.NodeID{p.confirmedNodes, p.ownerNodes}
-	if !p.hasAnswered {
-		presumptions = [][]domain.NodeID{p.ownerNodes, p.overrideNodes}
-	}
-	for _, nodes := range presumptions {
-		if list, isUsable = selectOverrideList(answering, nodes, witnesses); len(list.Domains) >= cluster.MinRedundantCount {
-			break
-		}
-	}
-	return list, isUsable
 }
 
 // updateOverrides runs on a verified coordinator whose own record has the current list.
@@ -57,17 +34,12 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 		if len(overrides) > 0 {
 			last = overrides[len(overrides)-1]
 		}
+		next, isUsable := selectOverrideList(list, h.witnessSelector.ownerLists.listNodes(disk), witnesses)
 		presence, isKnown := p.presenceByNode[owner]
 		if !isKnown || isReachable(owner) {
-			presence = coordinatorPresence{ownerNodes: list.listNodes(), overrideNodes: last.List.listNodes(), lastTime: now}
-			presence.confirmedNodes = slices.DeleteFunc(list.listNodes(), func(node domain.NodeID) bool { return !h.witnessSelector.hasAnsweredByNode[node] })
-			presence.hasAnswered = h.witnessSelector.hasAnsweredWithin(owner, witnessSilenceTimeout)
-			presence.list, _ = presence.selectList(list, witnesses)
-		} else if !presence.hasOverride {
-			presence.overrideNodes = last.List.listNodes()
+			presence = coordinatorPresence{list: next, lastTime: now}
 		}
-		next, isUsable := presence.selectList(list, witnesses)
-		// The owner's list is unknown. It may have missed a change that preceded its absence or the start of this process.
+		// The owner may have missed a change that preceded its absence or the start of this process.
 		isOutdated := !presence.list.isEqual(next) || !presence.hasOverride && now-presence.lastTime >= witnessSilenceTimeout
 		switch {
 		case owner == h.loop.ID || disk == 0 || !witnesses.hasMajority(owner, false, func(node domain.NodeID) bool { return node != owner && isReachable(node) }):

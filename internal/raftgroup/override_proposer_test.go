@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // The owner and one of three storage nodes lose power together. When they return, another coordinator and storage node have failed.
@@ -127,12 +126,12 @@ func TestRestartedProposerOmitsAZoneThatFailedBeforeTheOwner(t *testing.T) {
 	require.NoError(t, checkReturnBesideDeadZone(t, witnessSilenceTimeout/4, false))
 }
 
-func TestKnownIssueOverrideOfAnEarlierAbsenceAddsADeadZone(t *testing.T) {
-	knownissue.ExpectFailure(t, checkReturnBesideDeadZone(t, witnessSilenceTimeout/4, true), "has no leader")
+func TestOverrideOfAnEarlierAbsenceAddsNoDeadZone(t *testing.T) {
+	require.NoError(t, checkReturnBesideDeadZone(t, witnessSilenceTimeout/4, true))
 }
 
 // Both proposers restart after they have dropped node 9 from their lists, and before their first override.
-func TestKnownIssueProposersWithoutAListOfTheSilentZoneOmitIt(t *testing.T) {
+func TestProposersThatHaveDroppedTheSilentZoneKeepItInTheOverride(t *testing.T) {
 	c := startOverrideTest(t)
 	c.replaceStorageNodes()
 	c.crashOwnerZone()
@@ -144,7 +143,7 @@ func TestKnownIssueProposersWithoutAListOfTheSilentZoneOmitIt(t *testing.T) {
 	c.RunFor(maintenanceInterval / 2) // The lists become durable.
 	c.restartNodes(c.nodes[:2]...)
 	c.waitForSilence()
-	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]), "has no leader")
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
 }
 
 // The proposers restart within witnessSilenceTimeout of the failure of node 6, so they list it for longer than the owner.
@@ -162,8 +161,8 @@ func TestOverrideOmitsANodeThatHasNotAnsweredTheProposer(t *testing.T) {
 	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
 }
 
-// Node 1 is down while the owner drops node 9, so it still lists that node at its return.
-func TestKnownIssueProposerThatWasDownAddsAZoneThatTheOwnerHasDropped(t *testing.T) {
+// Node 1 is down while the owner drops node 9, so it learns that list only from node 2.
+func TestProposerThatWasDownOmitsAZoneThatTheOwnerHasDropped(t *testing.T) {
 	c := startOverrideTest(t)
 	c.replaceStorageNodes()
 	crashNodes(c.nodes[0], c.added[2])
@@ -172,11 +171,11 @@ func TestKnownIssueProposerThatWasDownAddsAZoneThatTheOwnerHasDropped(t *testing
 	c.RunFor(2 * maintenanceInterval)
 	c.restartNodes(c.nodes[0])
 	c.waitForSilence()
-	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner), "has no leader")
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner))
 }
 
 // The proposers restart within witnessSilenceTimeout of the failure of node 9, so they list it for longer than the owner.
-func TestKnownIssueProposersThatRestartedEarlierAddAZoneThatTheOwnerHasDropped(t *testing.T) {
+func TestProposersThatRestartedEarlierOmitAZoneThatTheOwnerHasDropped(t *testing.T) {
 	c := startOverrideTest(t)
 	c.replaceStorageNodes()
 	crashNodes(c.added[2])
@@ -185,11 +184,11 @@ func TestKnownIssueProposersThatRestartedEarlierAddAZoneThatTheOwnerHasDropped(t
 	c.RunFor(witnessSilenceTimeout / 3)
 	c.waitForSilence()
 	crashNodes(c.owner)
-	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner), "has no leader")
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner))
 }
 
 // The first override has three answering domains, so it omits node 9. The proposers restart before node 4 is removed.
-func TestKnownIssueRemovalAfterARestartOfTheProposersOmitsAReturningZone(t *testing.T) {
+func TestRemovalAfterARestartOfTheProposersKeepsAReturningZone(t *testing.T) {
 	c := startOverrideTest(t)
 	c.witnesses.StorageNodes = []domain.NodeID{4, 7, 8, 9}
 	c.waitForSilence()
@@ -199,7 +198,7 @@ func TestKnownIssueRemovalAfterARestartOfTheProposersOmitsAReturningZone(t *test
 	c.waitForSilence()
 	crashNodes(c.former...)
 	c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
-	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]), "has no leader")
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
 }
 
 func (c overrideTest) crashOwnerZone() {

@@ -142,6 +142,10 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 			reply.MayLackMarks = true // The caller may have been the only witness of this node's rollback.
 		}
 	}
+	if len(query.OwnerLists) > 0 {
+		w.selector.mergeOwnerLists(query.OwnerLists)
+		reply.OwnerLists = w.selector.getOwnerLists()
+	}
 	if query.IsNewWitness {
 		// The caller has forgotten no rollback, and this node's own check may be waiting for it.
 		reply.MayLackMarks = w.suspicion.LacksMarks || w.lacksCatalogReplica()

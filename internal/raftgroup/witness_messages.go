@@ -18,6 +18,8 @@ type witnessQuery struct {
 	Coordinators coordinatorList
 	// Overrides are pending ones of Disk, which the witness stores before it replies.
 	Overrides overrideSet
+	// OwnerLists is set in a probe of a coordinator.
+	OwnerLists []ownerList
 }
 
 // Code implements codec.Coder.
@@ -30,6 +32,7 @@ func (m *witnessQuery) Code(c *codec.Codec) {
 		m.Mark.Code(c)
 		m.Coordinators.Code(c)
 		m.Overrides.Code(c)
+		codec.CodeList(c, &m.OwnerLists, (*ownerList).Code)
 	}
 }
 
@@ -55,6 +58,8 @@ type witnessReply struct {
 	AdoptedEpoch uint64
 	// Overrides belong to Mark or to AllMarks.
 	Overrides overrideSet
+	// OwnerLists answers a query that has some.
+	OwnerLists []ownerList
 }
 
 // Code implements codec.Coder.
@@ -74,6 +79,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 		c.CodeBool(&m.MayLackRecoveries)
 		codec.CodeInt(c, &m.AdoptedEpoch)
 		m.Overrides.Code(c)
+		codec.CodeList(c, &m.OwnerLists, (*ownerList).Code)
 	}
 }
 

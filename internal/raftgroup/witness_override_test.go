@@ -156,6 +156,7 @@ func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
 		query, isQuery := message.(*witnessQuery)
 		return isQuery && query.Disk == c.witnesses.findDisk(3) && to >= 7
 	})
+	c.waitUntil("node 2 has no leadership left from before", func() bool { return !c.nodes[1].isLeader() })
 	c.restartNodes(c.owner)
 	require.False(t, c.electsLeader(c.nodes[1:]), "the owner has voted without the override's list")
 	c.dropMessages(func(_, _ domain.NodeID, _ wire.Message) bool { return false })

@@ -47,9 +47,10 @@ type witnessSelector struct {
 	// silencesByNode holds for how long the node has run since the last reply of each witness. It lacks those that
 	// are neither in the current list nor have answered this process.
 	silencesByNode map[domain.NodeID]time.Duration
-	// hasAnsweredByNode holds the witnesses that have answered this process.
-	hasAnsweredByNode map[domain.NodeID]bool
-	proposer          overrideProposer
+	// sentVersionsByNode holds the version at the last probe that each witness has answered.
+	sentVersionsByNode map[domain.NodeID]uint64
+	ownerLists         ownerListRecord
+	proposer           overrideProposer
 }
 
 // getLists returns storageWitnessRecord.Lists. Before format 5 is active, a coordinator follows its view, as the leaders do.
@@ -97,17 +98,25 @@ func (s *witnessSelector) probeWitnesses() {
 	}
 	witnesses := h.witnessView.getWitnesses()
 	for _, node := range slices.Concat(witnesses.Coordinators, witnesses.StorageNodes) {
-		if node == h.loop.ID || s.hasAnsweredWithin(node, witnessProbeInterval) {
+		// A coordinator gets each new version at once, since this node may fail within witnessProbeInterval.
+		isCoordinator, version := slices.Contains(witnesses.Coordinators, node), s.version
+		needsList := isCoordinator && s.sentVersionsByNode[node] != version
+		if node == h.loop.ID || s.hasAnsweredWithin(node, witnessProbeInterval) && !needsList {
 			continue
 		}
-		h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+		query := &witnessQuery{Disk: h.witness.own.Disk}
+		if isCoordinator {
+			query.OwnerLists = s.getOwnerLists()
+		}
+		h.loop.Call(node, query, witnessCallTimeout, func(message wire.Message, _ error) {
 			reply, ok := message.(*witnessReply)
 			if !ok {
 				return
 			}
 			h.witness.mergeOverrides(node, reply.Mark, reply.Overrides)
+			s.mergeOwnerLists(reply.OwnerLists)
 			wasSilent := !s.hasAnsweredWithin(node, witnessSilenceTimeout)
-			if s.silencesByNode[node], s.hasAnsweredByNode[node] = 0, true; wasSilent {
+			if s.silencesByNode[node], s.sentVersionsByNode[node] = 0, version; wasSilent {
 				s.updateRecord()
 			}
 		})

@@ -11,4 +11,4 @@
 - **Limit, by reasoning:** the dead node can still be listed if a proposer starts with a list that lacks the silent zone, and knows no override of this absence.
   It must have joined meanwhile, or all proposers must have restarted between dropping that zone and their first override.
 - **Test:** `TestRestartedProposerOmitsANodeThatFailedBeforeTheOwner` in `internal/raftgroup` restarts the proposers before and after their first override. Both cases fail without the fix.
-- **Later:** a test confirmed the limit. [N421](N421-restarted-proposer-adds-dead-zone.md) removed the fallback to all storage nodes, and lists what is open.
+- **Later:** a test confirmed the limit. [N421](N421-restarted-proposer-adds-dead-zone.md) removed the fallback to all storage nodes, and [N451](N451-earlier-restart-keeps-dead-zone.md) all presumptions.

@@ -7,3 +7,4 @@
 - **Fix:** the third domain consists of the nodes that have answered the proposer's process, if there are any. The quorums and the formats are unchanged.
 - **Rejected by reasoning:** always omitting the others. One of them may be its zone's only node, and return with the owner.
 - **Test:** `TestOverrideOmitsANodeThatHasNotAnsweredTheProposer` in `internal/raftgroup` fails without the fix.
+- **Later:** the fix of [N451](N451-earlier-restart-keeps-dead-zone.md) replaced this one.
