@@ -133,3 +133,17 @@ A model reviewer read the changes up to 4fe85d0. None needed restoring.
 | `TestLateCopyOfACallWithoutEffectChangesNothing` | It has its order from before 3a249cd again. |
 | `prepareCall`, `absentKeyServer.newCluster` | Setup only, with the same inputs and checks. |
 | `shard-outage-starves-other-replays` | Stricter: its time limit is 50 s instead of 60 s. |
+
+## Changes since 10cbbfa
+
+A model reviewer read the changes up to 5ba0249. None is weaker than before.
+
+| Test | Verdict |
+|---|---|
+| `TestPendingOverrideIsPartOfEachWriteQuorum` | As strict. It waits 1.3 simulated seconds for node 2's earlier leadership to end, and the override stays pending. Like the former test, it fails if `hasWriteQuorum` ignores `pendingLists`. No test of the package failed if `hasReadQuorum` ignored them; the new `TestPendingOverrideIsPartOfEachReadQuorum` does. |
+| `TestAbandonedCallDoesNotRevertALaterCall` | Stricter: it must pass in format 5, with the same steps. Format 4 remains an expected failure. `encodeCall` requests a start version, as `admin.Client` does. |
+| `TestProxyHasNoUploadLimit`, `startIncompletePuts` | Stricter: the former check remains, and peers that never read are covered again. |
+| Six uses of SIGSTOP, now `PauseThreads` | As strict: they also wait until all threads have stopped. |
+| `record-check`, `check-record.py` | Stricter by default: they check more survivors of a range delete, and time the creation and progress of watches. The exemptions of `-allow-no-space` and `-has-retention` are off by default. |
+| `TestSpanIndexMatchesLinearSearch`, `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate`, `TestRepairAndDrainWaitForASpareWithEnoughSpace`, `TestNoRevisionOfGapIsIssuedBeforeItsRemoval`, `TestReadErrorInABlobFileRewriteDoesNotPanic`, `TestKubernetesDeletesAndRenewsLeasesOnNearFullDisks`, `TestProxiesWithTLS`, `TestImportCorrectsATTLAfterALaterActivation`, `createBumpedEtcd` | Moved code or extracted helpers, with the same inputs and checks. |
+| Golden files | Only those of format 5 changed. |

@@ -164,6 +164,21 @@ func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
 	c.requireRefusal(disk, append(c.added[:3:3], c.nodes[0])...)
 }
 
+// Only node 1 and the added storage nodes have witnessed the entry. Node 2 has the override as pending.
+func TestPendingOverrideIsPartOfEachReadQuorum(t *testing.T) {
+	c := startOverrideTest(t)
+	c.owner.Crash()
+	disk := c.owner.copyDisk()
+	c.interruptOverride()
+	outdatedNodes, voters := append(c.former[:3:3], c.nodes[1]), []*testNode{c.nodes[0], c.owner}
+	crashNodes(outdatedNodes...)
+	c.restartNodes(voters...)
+	leader, _ := c.waitForLeader(voters)
+	c.commitEntry(leader, []byte("acknowledged"))
+	c.witnesses.StorageNodes = []domain.NodeID{4, 5, 6} // The former nodes have an old view, so they accept the disk.
+	c.requireRefusal(disk, outdatedNodes...)
+}
+
 func TestKnownIssueListThatChangesBeforeTheSilenceIsOverriddenLate(t *testing.T) {
 	checkReturnAfter := func(absence time.Duration) error {
 		c := startOverrideTest(t)
