@@ -255,3 +255,18 @@ func TestImportKeepsHistoryAtRevisionsThatASecondRestartSkipped(t *testing.T) {
 	require.Len(t, response.Events, 1)
 	require.Equal(t, revision, response.Events[0].Kv.ModRevision)
 }
+
+func TestImportReportsExpiryOfHistoryIfEtcdLeavesTheSkippedRevisions(t *testing.T) {
+	t.Parallel()
+	const message = "watches from those will expire"
+	endpoint, cluster := startEtcdAtRevision(t, harness.StartEtcd(t), 1<<20-15), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	cluster.Restart(t)
+	running, source := startImport(t, cluster, endpoint), harness.NewClient(t, []string{endpoint})
+	require.NotContains(t, running.ReadLog(t), message)
+	for range 20 {
+		putValue(t, source, eventKey, "event")
+	}
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
+	require.Contains(t, running.ReadLog(t), message)
+}

@@ -48,3 +48,36 @@ func checkImportCorrectsATTL(t *testing.T, activatesBeforeCutover bool) {
 	}
 	require.Zero(t, importer.WaitForExit(t), importer.ReadLog(t))
 }
+
+func TestImportIntoPreviousReleaseAcceptsNoEarlyDeadline(t *testing.T) {
+	current, endpoint, ctx := harness.BuildKshard(t), harness.StartEtcd(t), t.Context()
+	f := startCluster(t, buildRelease(t, "v0.4.0"))
+	source := harness.NewClient(t, []string{endpoint})
+	lease, err := source.Grant(ctx, 600)
+	require.NoError(t, err)
+	_, err = source.Put(ctx, "/registry/events/default/event", "event", clientv3.WithLease(lease.ID))
+	require.NoError(t, err)
+	cutoverFile := filepath.Join(t.TempDir(), "cutover")
+	startImport := func() *harness.Process {
+		return harness.StartProcess(t, filepath.Join(t.TempDir(), "import.log"), current, "import", "--endpoints", strings.Join(f.Endpoints, ","),
+			"--source-endpoints", endpoint, "--cutover-file", cutoverFile, "--quiet-period=1s")
+	}
+	importer := startImport()
+	waitForOutput := func(text string) {
+		require.Eventually(t, func() bool { return strings.Contains(importer.ReadLog(t), text) }, time.Minute, 100*time.Millisecond, text)
+	}
+	waitForOutput("ready for the cut-over")
+	time.Sleep(4 * time.Second) // The keep-alive must extend the lease by more than etcd's rounding and the import's tolerance.
+	_, err = source.KeepAliveOnce(ctx, lease.ID)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(cutoverFile, nil, 0o600))
+	waitForOutput("would expire before its lease")
+	require.Contains(t, importer.ReadLog(t), "kshard import --abort")
+
+	importer.Kill()
+	require.NoError(t, os.Remove(cutoverFile))
+	importer = startImport()
+	waitForOutput("ready for the cut-over")
+	require.NoError(t, os.WriteFile(cutoverFile, nil, 0o600))
+	require.Zero(t, importer.WaitForExit(t), importer.ReadLog(t))
+}

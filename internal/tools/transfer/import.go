@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -87,6 +88,9 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
 	}
+	if c.state.GetFormatVersion() < codec.Version5 {
+		source.firstExpiries = map[int64]time.Time{}
+	}
 	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
@@ -140,9 +144,14 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	if issued := findIssuedRevision(&described, i.revision); issued >= snapshot {
-		i.reporter.ReportMessage("the empty cluster has issued revisions up to %d, so watches from those will expire and their clients will relist", issued)
+	reportedRevision := snapshot - 1
+	reportIssuedRevision := func() {
+		if issued := findIssuedRevision(&described, i.revision); issued > reportedRevision {
+			reportedRevision = issued
+			i.reporter.ReportMessage("the empty cluster has issued revisions up to %d, so watches from those will expire and their clients will relist", issued)
+		}
 	}
+	reportIssuedRevision()
 	i.reporter.ReportMessage("ready for the cut-over: copied revision %d, verified the copy and caught up to revision %d", snapshot, i.revision)
 	if err := i.waitForCutover(ctx); err != nil {
 		return result, err
@@ -151,6 +160,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	if err := i.monitor.getProbeErrors(); err != nil {
 		i.reporter.ReportMessage("warning: an API server that uses only an unavailable etcd member cannot be detected; make sure that it is stopped: %v", err)
 	}
+	reportIssuedRevision()
 	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
 	historyFloor := max(i.historyFloor, findIssuedRevision(&described, i.revision)+1)
 	if historyFloor > i.revision {

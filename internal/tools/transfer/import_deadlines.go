@@ -11,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
@@ -18,6 +19,8 @@ const (
 	// deadlineTolerance is how much later than its lease a stored key may expire without a correction.
 	deadlineTolerance    = 2 * time.Second
 	deadlineCallKeyCount = 1024
+	// clockTolerance covers the interval of a shard's clock entries, and the drift between machines.
+	clockTolerance = time.Second
 )
 
 // leasedKey is a live version in the target that expires at expiry, by the local monotonic clock.
@@ -25,6 +28,9 @@ type leasedKey struct {
 	modRevision domain.Revision
 	lease       int64
 	expiry      time.Time
+	// clockLag is the part of expiry that addClockLags has inferred from another key. It must hide no early deadline.
+	clockLag    time.Duration
+	isCorrected bool
 }
 
 // recordLeasedKeys must receive page directly after the target has sent it.
@@ -32,7 +38,7 @@ func (i *importer) recordLeasedKeys(page []domain.KeyValue) {
 	now := time.Now()
 	for _, object := range page {
 		if object.Lease != 0 {
-			i.leasedKeys[strings.Clone(object.Key)] = leasedKey{object.ModRevision, object.Lease, now.Add(object.Deadline)}
+			i.leasedKeys[strings.Clone(object.Key)] = leasedKey{modRevision: object.ModRevision, lease: object.Lease, expiry: now.Add(object.Deadline)}
 		}
 	}
 }
@@ -55,12 +61,60 @@ func (i *importer) correctDeadlines(ctx context.Context) error {
 	return i.storeDeadlines(ctx, expiries)
 }
 
+// addClockLags adds to i.leasedKeys the time for which the clock of their shard has stood still since the
+// comparison, as it does without a leader. It reads one key of each shard: the one that was compared first.
+func (i *importer) addClockLags(ctx context.Context) error {
+	routing, now, sampleKeys := i.targetState.Routing, time.Now(), map[domain.ShardID]string{}
+	for key, stored := range i.leasedKeys {
+		if shard := routing.FindRoute(key).Shard; stored.expiry.After(now) && (sampleKeys[shard] == "" || key < sampleKeys[shard]) {
+			sampleKeys[shard] = key
+		}
+	}
+	advanced, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.revision})
+	if err != nil {
+		return err
+	}
+	lags := map[domain.ShardID]time.Duration{}
+	for shard, key := range sampleKeys {
+		request := ingest.Request{Operation: ingest.ReadStored, ID: i.id, Span: keyspace.NewKeySpan(key), Revision: advanced.Revision, IsKeysOnly: true}
+		for page, err := range i.target.readPages(ctx, request) {
+			if err != nil {
+				return fmt.Errorf("read the stored TTL of key %q: %w", key, err)
+			}
+			if len(page) > 0 && page[0].Deadline > 1 { // An overdue key has a TTL of 1.
+				lags[shard] = page[0].Deadline - time.Until(i.leasedKeys[key].expiry)
+			}
+		}
+	}
+	for key, stored := range i.leasedKeys {
+		if lag := lags[routing.FindRoute(key).Shard]; lag > clockTolerance {
+			stored.expiry, stored.clockLag = stored.expiry.Add(lag), stored.clockLag+lag
+			i.leasedKeys[key] = stored
+		}
+	}
+	return nil
+}
+
 // storeDeadlines corrects those of i.leasedKeys that differ from expiries. That needs codec.Version5. Before it,
 // a late deadline stays, and an early one delays the cut-over.
 func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiryBounds) error {
+	if len(i.leasedKeys) == 0 {
+		return nil
+	}
+	if err := i.refreshTargetState(ctx); err != nil {
+		return err
+	}
+	if i.targetState.GetFormatVersion() >= codec.Version5 {
+		if err := i.addClockLags(ctx); err != nil {
+			return err
+		}
+	}
 	isEarly := func(key string) bool {
 		stored := i.leasedKeys[key]
-		return stored.expiry.Before(expiries[stored.lease].earliest)
+		earliest := expiries[stored.lease].earliest
+		// During an ingest, a leader of v0.4.0 reports a TTL as of its last log entry, so stored.expiry can be too late.
+		firstExpiry, exists := i.source.firstExpiries[stored.lease]
+		return stored.expiry.Add(-stored.clockLag).Before(earliest) || (exists && !stored.isCorrected && firstExpiry.Add(clockTolerance).Before(earliest))
 	}
 	var keys []string
 	for key, stored := range i.leasedKeys {
@@ -73,21 +127,17 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 		}
 	}
 	slices.Sort(keys)
-	if len(keys) > 0 {
-		if err := i.refreshTargetState(ctx); err != nil {
-			return err
-		}
-	}
 	if version := i.targetState.GetFormatVersion(); version < codec.Version5 {
 		if index := slices.IndexFunc(keys, isEarly); index >= 0 {
 			return fmt.Errorf("%w because key %q would expire before its lease, which format version %d cannot correct; "+
-				"upgrade all nodes, and run `kshard finish-upgrade`", errCutoverDelayed, keys[index], version)
+				"if all nodes run this release, run `kshard finish-upgrade`; otherwise interrupt the import, start the API servers on etcd, "+
+				"run `kshard import --abort`, finish the upgrade and repeat the import", errCutoverDelayed, keys[index], version)
 		}
 		return nil
 	}
 	for _, key := range keys {
 		stored := i.leasedKeys[key]
-		stored.expiry = expiries[stored.lease].latest
+		stored.expiry, stored.clockLag, stored.isCorrected = expiries[stored.lease].latest, 0, true
 		i.leasedKeys[key] = stored
 	}
 	i.correctionCount++

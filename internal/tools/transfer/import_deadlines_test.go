@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -15,7 +16,7 @@ import (
 func TestOnlyAnEarlyDeadlineDelaysTheCutoverInFormat4(t *testing.T) {
 	leaseEnd := time.Now().Add(time.Hour)
 	expiries := map[int64]expiryBounds{7: {earliest: leaseEnd, latest: leaseEnd.Add(time.Second)}}
-	i := &importer{leasedKeys: map[string]leasedKey{"late": {lease: 7, expiry: leaseEnd.Add(time.Minute)}}}
+	i := &importer{source: &Etcd{}, leasedKeys: map[string]leasedKey{"late": {lease: 7, expiry: leaseEnd.Add(time.Minute)}}}
 	storeDeadlines := func(version codec.Version) (keyCount int, err error) {
 		keys := make(chan string, len(i.leasedKeys))
 		state := cluster.State{ClusterID: 1, FormatVersion: version, Routing: keyspace.Table{{Shard: 1}}}
@@ -40,4 +41,27 @@ func TestOnlyAnEarlyDeadlineDelaysTheCutoverInFormat4(t *testing.T) {
 	keyCount, err = storeDeadlines(codec.Version5)
 	require.NoError(t, err)
 	require.Equal(t, 2, keyCount)
+}
+
+func TestCutoverCorrectsDeadlinesOfShardWhoseClockStoppedAfterTheComparison(t *testing.T) {
+	leaseEnd := time.Now().Add(time.Hour)
+	stored := leasedKey{lease: 7, expiry: leaseEnd}
+	i := &importer{source: &Etcd{}, leasedKeys: map[string]leasedKey{"a": stored, "m": stored, "n": stored}}
+	state := cluster.State{ClusterID: 1, FormatVersion: codec.Version5, Routing: keyspace.Table{{Shard: 1}}.Assign(keyspace.Span{Start: "m"}, 2)}
+	correctedKeys := make(chan string, len(i.leasedKeys))
+	i.target = connectToFakeGateway(t, state, func(request *ingest.Request) (reply ingest.Reply, err error) {
+		if key := request.Span.Start; request.Operation == ingest.ReadStored {
+			reply.KeyValues = []domain.KeyValue{{Key: key, Deadline: time.Until(leaseEnd)}}
+			if key >= "m" {
+				reply.KeyValues[0].Deadline += time.Hour
+			}
+		}
+		for _, object := range request.KeyValues {
+			correctedKeys <- object.Key
+		}
+		return reply, nil
+	})
+	require.NoError(t, i.storeDeadlines(t.Context(), map[int64]expiryBounds{7: {earliest: leaseEnd, latest: leaseEnd.Add(time.Minute)}}))
+	require.Len(t, correctedKeys, 2)
+	require.Equal(t, []string{"m", "n"}, []string{<-correctedKeys, <-correctedKeys})
 }

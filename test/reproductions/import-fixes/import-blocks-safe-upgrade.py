@@ -24,7 +24,11 @@ if not IS_CONTROL:
     migration.etcd.wait()
     migration.start_etcd("etcd")
     migration.cutover_path.touch()
-    wait_until(lambda: "upgrade all nodes" in migration.log_path.read_text(), "the delay of the cut-over")
+    wait_until(lambda: "would expire before" in migration.log_path.read_text(), "the delay of the cut-over")
+    if "kshard import --abort" in migration.log_path.read_text():
+        migration.importer.terminate()
+        migration.importer.wait()
+        cluster.run_kshard("import", "--abort").check_returncode()
 cluster.stop_node(1)
 cluster.start_program("kshard", 1)
 exit_status = cluster.run_kshard("status", "--wait-until-safe=20s").returncode

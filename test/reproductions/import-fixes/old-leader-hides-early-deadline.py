@@ -23,6 +23,16 @@ if not IS_CONTROL:
     migration.etcd.kill()
     migration.etcd.wait()
     migration.start_etcd("etcd")
+migration.cutover_path.touch()
+
+
+def is_cutover_delayed() -> bool:
+    return "would expire before" in migration.log_path.read_text()
+
+
+wait_until(lambda: is_cutover_delayed() or migration.importer.poll() is not None, "the cut-over or its delay")
+if is_cutover_delayed():
+    report_result(not IS_CONTROL, "a delay only after a restart of etcd", "a delayed cut-over")
 migration.finish_import()
 expiry_times: dict[str, float] = {}
 
