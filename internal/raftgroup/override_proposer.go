@@ -34,7 +34,7 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 		if len(overrides) > 0 {
 			last = overrides[len(overrides)-1]
 		}
-		next, isUsable := selectOverrideList(list, h.witnessSelector.ownerLists.listNodes(disk), witnesses)
+		next, isUsable := selectOverrideList(list, h.witnessSelector.ownerLists.listNodes(disk, witnesses.StorageNodes), witnesses)
 		presence, isKnown := p.presenceByNode[owner]
 		if !isKnown || isReachable(owner) {
 			presence = coordinatorPresence{list: next, lastTime: now}

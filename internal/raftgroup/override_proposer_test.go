@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // The owner and one of three storage nodes lose power together. When they return, another coordinator and storage node have failed.
@@ -199,6 +200,48 @@ func TestRemovalAfterARestartOfTheProposersKeepsAReturningZone(t *testing.T) {
 	crashNodes(c.former...)
 	c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
 	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
+}
+
+// After a catalog recovery with empty disks, no proposer knows the owner's list.
+func TestProposersWithoutTheListOfTheOwnerKeepItsZone(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	c.crashOwnerZone()
+	c.RunFor(maintenanceInterval / 2)
+	for _, node := range c.nodes[:2] {
+		node.host.witnessSelector.ownerLists = ownerListRecord{}
+	}
+	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
+}
+
+// The owner restarts within witnessSilenceTimeout of the failure of node 9, so it still lists that node when it stops.
+func TestKnownIssueRestartedOwnerKeepsADeadZone(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.added[2])
+	c.RunFor(witnessSilenceTimeout * 2 / 3)
+	c.restartNodes(c.owner)
+	c.RunFor(witnessSilenceTimeout * 2 / 3)
+	crashNodes(c.owner)
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner), "has no leader")
+	c.restartNodes(c.added[2])
+	require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}))
+}
+
+// Node 9 is down when the owner stops, and runs briefly in its absence.
+func TestKnownIssueOverrideDropsAZoneThatOnlyAnEarlierOneListed(t *testing.T) {
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.added[2])
+	c.RunFor(2 * witnessSilenceTimeout)
+	crashNodes(c.owner)
+	c.owner.bootRecord = nil
+	c.restartNodes(c.added[2])
+	c.RunFor(2 * witnessProbeInterval)
+	crashNodes(c.added[2])
+	knownissue.ExpectFailure(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]), "has no leader")
+	c.restartNodes(c.added[1])
+	require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}))
 }
 
 func (c overrideTest) crashOwnerZone() {

@@ -47,12 +47,12 @@ func (m *ownerListRecord) findList(disk domain.DiskID) *ownerList {
 	return nil
 }
 
-// listNodes returns the storage witnesses of disk, or nil if they are unknown.
-func (m *ownerListRecord) listNodes(disk domain.DiskID) []domain.NodeID {
+// listNodes returns the storage witnesses of disk, or all of storageNodes if they are unknown.
+func (m *ownerListRecord) listNodes(disk domain.DiskID, storageNodes []domain.NodeID) []domain.NodeID {
 	if known := m.findList(disk); known != nil {
 		return known.List.listNodes()
 	}
-	return nil
+	return storageNodes
 }
 
 // mergeList takes received if it is the newest of its disk, and reports whether that has changed the disk's List.
