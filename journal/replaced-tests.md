@@ -136,7 +136,7 @@ A model reviewer read the changes up to 4fe85d0. None needed restoring.
 
 ## Changes since 10cbbfa
 
-A model reviewer read the changes up to 5ba0249. None is weaker than before.
+A model reviewer read the changes up to 3ce53d3. None needed restoring. Only two reproductions accept a new outcome.
 
 | Test | Verdict |
 |---|---|
@@ -147,3 +147,6 @@ A model reviewer read the changes up to 5ba0249. None is weaker than before.
 | `record-check`, `check-record.py` | Stricter by default: they check more survivors of a range delete, and time the creation and progress of watches. The exemptions of `-allow-no-space` and `-has-retention` are off by default. |
 | `TestSpanIndexMatchesLinearSearch`, `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate`, `TestRepairAndDrainWaitForASpareWithEnoughSpace`, `TestNoRevisionOfGapIsIssuedBeforeItsRemoval`, `TestReadErrorInABlobFileRewriteDoesNotPanic`, `TestKubernetesDeletesAndRenewsLeasesOnNearFullDisks`, `TestProxiesWithTLS`, `TestImportCorrectsATTLAfterALaterActivation`, `createBumpedEtcd` | Moved code or extracted helpers, with the same inputs and checks. |
 | Golden files | Only those of format 5 changed. |
+| `TestOnlyAnEarlyDeadlineDelaysTheCutoverInFormat4` | Setup only. |
+| `old-leader-hides-early-deadline.py` | It also accepts a delayed cut-over, which is the fix, but not in its control. A finished import has the former check. |
+| `import-blocks-safe-upgrade.py` | It follows the import's new message, which prescribes an abort first. It therefore no longer covers an upgrade during an import. |
