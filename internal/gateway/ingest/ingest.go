@@ -130,7 +130,8 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 			return err
 		}
 	}
-	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalog.ErrConflict) && len(s.View.GetState().Moves) > 0 {
+	// The move that causes a conflict may have started after state, or have finished before the reply.
+	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalog.ErrConflict) && len(state.Moves)+len(s.View.GetState().Moves) > 0 {
 		return newUnavailableError("%v", err)
 	} else if err != nil {
 		return err
