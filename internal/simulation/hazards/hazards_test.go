@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,7 +76,8 @@ func TestScenariosCatchHazards(t *testing.T) {
 				command := exec.CommandContext(t.Context(), program, "-test.run", fmt.Sprintf("^%s$/^%d$", planted.test, seed))
 				command.Env = append(os.Environ(), hazardVariable+"="+planted.name)
 				output, err := command.CombinedOutput()
-				if err != nil {
+				// A hazard can stall a seed before its check. That is no catch, so a later seed must show the violation.
+				if err != nil && !strings.Contains(string(output), fmt.Sprintf("seed %d: liveness: ", seed)) {
 					require.Regexp(t, "(recovery|"+simulation.RuleHarmfulMove+"): ", string(output))
 					t.Logf("seed %d failed", seed)
 					return
