@@ -64,18 +64,20 @@ func TestImportCorrectsLeaseThatMemberDidNotKnow(t *testing.T) {
 	require.Greater(t, readStoredTTL(t, cluster), 30*time.Minute)
 }
 
+func setAlarm(t *testing.T, endpoint string, action pb.AlarmRequest_AlarmAction) {
+	t.Helper()
+	_, err := pb.NewMaintenanceClient(harness.DialWithStaticWindows(t, endpoint)).Alarm(harness.NewContext(t), &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+}
+
 func TestImportWaitsWhileEtcdRefusesWrites(t *testing.T) {
 	t.Parallel()
 	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
-	setAlarm := func(action pb.AlarmRequest_AlarmAction) {
-		_, err := pb.NewMaintenanceClient(harness.DialWithStaticWindows(t, endpoint)).Alarm(harness.NewContext(t), &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
-		require.NoError(t, err)
-	}
-	setAlarm(pb.AlarmRequest_ACTIVATE)
+	setAlarm(t, endpoint, pb.AlarmRequest_ACTIVATE)
 	running := startImport(t, cluster, endpoint)
 	running.requestCutover(t)
 	waitForOutput(t, running.Process, "waiting until etcd accepts writes")
-	setAlarm(pb.AlarmRequest_DEACTIVATE)
+	setAlarm(t, endpoint, pb.AlarmRequest_DEACTIVATE)
 	require.Zero(t, running.WaitForExit(t))
 }
 
@@ -140,4 +142,30 @@ func TestImportDiscardsHistoryWhileItFollows(t *testing.T) {
 	running.requestCutover(t)
 	require.Zero(t, running.WaitForExit(t))
 	require.Equal(t, listObjects(t, source, 0), listObjects(t, target, 0))
+}
+
+func TestImportDetectsAnOutageOfEtcdDuringItsLastCorrection(t *testing.T) {
+	t.Parallel()
+	const quietPeriod = 15 * time.Second
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	source, storageNodes := harness.NewClient(t, []string{endpoint}), cluster.GetStatus(t).GetNodesWithRole(harness.RoleStorage)
+	lease, err := source.Grant(t.Context(), 3600)
+	require.NoError(t, err)
+	running := startImport(t, cluster, endpoint, "--quiet-period="+quietPeriod.String())
+	_, err = source.Put(t.Context(), eventKey, "event", clientv3.WithLease(lease.ID))
+	require.NoError(t, err)
+	running.requestCutover(t)
+	time.Sleep(quietPeriod / 3) // The comparison and the first correction have run.
+	for _, node := range storageNodes {
+		cluster.PauseNode(t, node.ID)
+	}
+	time.Sleep(quietPeriod * 5 / 6)
+	setAlarm(t, endpoint, pb.AlarmRequest_ACTIVATE)
+	time.Sleep(quietPeriod / 3)
+	for _, node := range storageNodes {
+		cluster.ResumeNode(t, node.ID)
+	}
+	waitForOutput(t, running.Process, "waiting until etcd accepts writes")
+	setAlarm(t, endpoint, pb.AlarmRequest_DEACTIVATE)
+	require.Zero(t, running.WaitForExit(t))
 }

@@ -25,10 +25,11 @@ type runningImport struct {
 	snapshotRevision int64
 }
 
-func startImport(t *testing.T, cluster *harness.Cluster, source string) runningImport {
+func startImport(t *testing.T, cluster *harness.Cluster, source string, flags ...string) runningImport {
 	t.Helper()
 	started := runningImport{cutoverFile: filepath.Join(t.TempDir(), "cutover")}
-	started.Process = startSubcommand(t, cluster.Endpoints, "import", "--source-endpoints", source, "--cutover-file", started.cutoverFile, "--quiet-period=1s")
+	arguments := []string{"import", "--source-endpoints", source, "--cutover-file", started.cutoverFile, "--quiet-period=1s"}
+	started.Process = startSubcommand(t, cluster.Endpoints, append(arguments, flags...)...)
 	waitForOutput(t, started.Process, "ready for the cut-over")
 	started.snapshotRevision = parseNumber(t, started.ReadLog(t), "copied revision")
 	return started

@@ -94,6 +94,10 @@ func (i *importer) checkCutover(ctx context.Context) error {
 	if err := i.correctDeadlines(ctx); err != nil {
 		return err
 	}
+	// The correction may have waited for a shard, and missed an outage or an election of etcd.
+	if err := i.checkQuietPeriod(i.QuietPeriod); err != nil {
+		return err
+	}
 	// Silence may also mean that the watch lags.
 	if err := i.catchUp(ctx); err != nil || i.getSourceVersion() == i.compared {
 		return err

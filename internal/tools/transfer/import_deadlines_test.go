@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
@@ -64,4 +65,14 @@ func TestCutoverCorrectsDeadlinesOfShardWhoseClockStoppedAfterTheComparison(t *t
 	require.NoError(t, i.storeDeadlines(t.Context(), map[int64]expiryBounds{7: {earliest: leaseEnd, latest: leaseEnd.Add(time.Minute)}}))
 	require.Len(t, correctedKeys, 2)
 	require.Equal(t, []string{"m", "n"}, []string{<-correctedKeys, <-correctedKeys})
+}
+
+func TestKnownIssueLateDeadlineOfAnExtendedLeaseDelaysTheCutoverInFormat4(t *testing.T) {
+	leaseEnd := time.Now().Add(time.Hour)
+	source := &Etcd{firstExpiries: map[int64]time.Time{7: leaseEnd.Add(-4 * time.Second)}}
+	i := &importer{source: source, leasedKeys: map[string]leasedKey{"late": {lease: 7, expiry: leaseEnd.Add(8 * time.Second)}}}
+	state := cluster.State{ClusterID: 1, FormatVersion: codec.Version4, Routing: keyspace.Table{{Shard: 1}}}
+	i.target = connectToFakeGateway(t, state, func(*ingest.Request) (ingest.Reply, error) { return ingest.Reply{}, nil })
+	violation := i.storeDeadlines(t.Context(), map[int64]expiryBounds{7: {earliest: leaseEnd, latest: leaseEnd}})
+	knownissue.ExpectFailure(t, violation, "would expire before its lease")
 }
