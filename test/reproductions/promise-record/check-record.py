@@ -18,10 +18,12 @@ import threading
 import time
 from pathlib import Path
 
+from compound_faults import CompoundFault
 from routed_cluster import IS_CONTROL, PROGRAM, Cluster, run_shell, wait_until
 
 FAULTS = "kill,term,pause,isolate,oneway,link,delay,loss,reset,wipe,power,torn,rollback,freeze,slowsync,replace"
-MINORITY_FAULTS = ["wipe", "rollback", "replace", "hidden", "corrupt"]
+MINORITY_FAULTS = ["wipe", "rollback", "replace", "hidden", "corrupt", "compound"]
+ACTIONS = "links,cut,heal,heal,kill,restart,pause,resume,resume,slowsync,power,wipe,save,restore,exchange"
 TYPES = ["/registry/pods", "/registry/events", "/registry/leases", "/registry/example.com/sandboxes"]
 NAMESPACES = ["default", "default", "a", "a-b", "a.b", "a0", "kube-system", "m"]
 EVENTS_SHARD = 2
@@ -31,7 +33,7 @@ parser.add_argument("--seconds", type=int, default=120)
 parser.add_argument("--shards", type=int, default=3)
 parser.add_argument("--replicas", type=int, default=3)
 parser.add_argument("--faults", default=FAULTS)
-parser.add_argument("--scopes", default="node,node,node,node,two,all", help="also: zone, coordinators, events")
+parser.add_argument("--scopes", default="node,node,node,node,two,all", help="run_random_fault has the other scopes")
 parser.add_argument("--durations", default="0,0.3,0.7,1.5,3,6,14")
 parser.add_argument("--commands", default="move,move,move,split,cancel,shard,drain")
 parser.add_argument("--settings", default="dead_node_timeout: 10s")
@@ -45,10 +47,13 @@ parser.add_argument("--minority-scopes", default="node,zone", help="the scopes t
 parser.add_argument("--min-retention", default="0s")
 parser.add_argument("--free-percents", default="90,25,25,15,6,4", help="the free space after the fault low")
 parser.add_argument("--parts", type=int, default=0, help="initial number of parts of the largest namespace")
+parser.add_argument("--actions", default=ACTIONS, help="the actions of the fault compound")
+parser.add_argument("--action-interval", type=float, default=6, help="maximum seconds between those actions")
+parser.add_argument("--check-withdrawal", action="store_true", help="excuse no stall on a gateway with a link fault")
 options, load_flags = parser.parse_known_args()
 faults = [] if IS_CONTROL or not options.faults else options.faults.split(",")
 settings = f"settings: {{min_retention: {options.min_retention}, progress_notify_interval: 1s, {options.settings}}}"
-has_disks = bool({"power", "torn", "rollback", "freeze", "hidden", "low", "full"} & set(faults))
+has_disks = bool({"power", "torn", "rollback", "freeze", "hidden", "low", "full", "compound"} & set(faults))
 cluster = Cluster(options.layout, f"shards: {options.shards}\nreplicas: {options.replicas}\n{settings}", has_disks, 12)
 links = list(itertools.permutations(range(1, cluster.device_count), 2))
 base_delays = {link: max(options.min_delay_ms, int(options.delay_ms * random.random() ** 2)) for link in links}
@@ -221,6 +226,22 @@ def hide_data_loss(victim: int, duration: float) -> None:
     cluster.start_nodes(holder)
 
 
+def start_without_volumes(targets: list[int], duration: float) -> None:
+    """Runs targets on empty directories for duration, and then returns each to its former directory."""
+    if not require_safe_status():
+        return
+    cluster.stop_nodes(*targets)
+    for node in targets:
+        run_shell(f"cd disk-{node}; mkdir -p data; mv data volume")
+    cluster.start_nodes(*targets)
+    time.sleep(duration + 0.3)
+    for node in targets:
+        cluster.stop_nodes(node)
+        run_shell(f"cd disk-{node}; rm -rf data; mv volume data; sync -f .")
+        cluster.start_nodes(node)
+        time.sleep(random.choice([0.05, 0.05, 2]))
+
+
 def corrupt_file(node: int) -> None:
     paths = [path for path in Path(f"disk-{node}/data/store").rglob("*") if path.is_file() and path.stat().st_size]
     for path in random.sample(paths, min(len(paths), 1)):
@@ -247,6 +268,12 @@ def inject_fault(fault: str, targets: list[int], duration: float) -> None:
     elif fault == "hidden":
         if cluster.roles[targets[0]] != "g" and require_safe_status():
             hide_data_loss(targets[0], duration)
+    elif fault == "compound":
+        actions = options.actions.split(",")
+        CompoundFault(cluster, targets, log_action).run_actions(actions, duration, options.action_interval)
+        restore_links()
+    elif fault == "unmount":
+        start_without_volumes(targets, duration)
     elif fault == "resize":
         resize_catalog()
     elif fault == "low":
@@ -340,15 +367,22 @@ def run_random_fault() -> None:
     nodes = random.sample(list(cluster.roles), len(cluster.roles))
     zone_nodes = [node for node in nodes if cluster.zones[node] == cluster.zones[nodes[0]]]
     scopes = {"node": nodes[:1], "two": nodes[:2], "all": nodes, "zone": zone_nodes}
+    scopes |= {"storage": cluster.list_nodes("s"), "gateway": [random.choice(cluster.list_nodes("g"))]}
+    if scope == "roles":  # One node of each role. The layout must have one role per node.
+        scopes[scope] = [random.choice(cluster.list_nodes(letter)) for letter in "csg"]
+    if fault == "compound" and not require_safe_status():
+        return
     if scope == "events":  # A majority of shard 2, whose nodes must have no other replica.
         replicas = next(shard["replicas"] for shard in cluster.get_status()["shards"] if shard["id"] == EVENTS_SHARD)
         scopes[scope] = random.sample(replicas, random.choice([2, 3]))
     targets, fault_time = scopes.get(scope, cluster.list_nodes("c")), time.time()
     is_rebuilding = is_rebuilding and cluster.run_kshard("status --wait-until-safe 100ms").returncode != 0
     is_minority = scope in minority_scopes and fault not in ("hidden", "resize") and not is_rebuilding
-    is_rebuilding |= fault in MINORITY_FAULTS
+    is_rebuilding |= fault in [*MINORITY_FAULTS, "unmount"]
     log_action(f"fault {fault} {targets} {duration}")
     inject_fault(fault, targets, duration)
+    if options.check_withdrawal and is_minority:
+        return
     with open("outages.txt", "a") as file:
         for gateway in targets if is_minority else [-1 if scope == "events" else 0]:
             print(fault_time, time.time(), gateway, file=file)
@@ -446,7 +480,8 @@ def run_check() -> int:
     restart_crashed_nodes()
     require_safe_status()
     alarms = [alarm for node in cluster.get_status().get("nodes", []) for alarm in node.get("alarms") or []]
-    if any(not alarm.get("is_resolved") or not {"rollback", "hidden", "corrupt"} & set(faults) for alarm in alarms):
+    has_damage = bool({"rollback", "hidden", "corrupt", "compound"} & set(faults))
+    if any(not alarm.get("is_resolved") or not has_damage for alarm in alarms):
         report_problem(f"alarms: {alarms}")
     print_log_summary()
     check_peak_memory()
