@@ -151,3 +151,4 @@ A model reviewer read the changes up to 3ce53d3. None needed restoring. Only two
 | `old-leader-hides-early-deadline.py` | It also accepts a delayed cut-over, which is the fix, but not in its control. A finished import has the former check. |
 | `import-blocks-safe-upgrade.py` | It follows the import's new message, which prescribes an abort first. It therefore no longer covers an upgrade during an import. |
 | `TestScenariosCatchHazards` (1753463, by a second reviewer) | As strict. The hazard `clients-reach-a-filling-shard` also refuses every fill, so some seeds stall before their check. A stall never counts as a catch, and seed 3 is a real one. |
+| Two helpers of `test/migration` (7814010, by a third reviewer) | As strict. |

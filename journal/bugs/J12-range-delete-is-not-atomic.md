@@ -13,6 +13,8 @@
 - Revisions inside a deletion are unreadable for its keys. `TestRangeDeletion` has that as an expected failure. The state there would be a part of the deletion, and any other would contradict the watch events.
   A tester's history checker reads at the revisions of random earlier responses, and reports this as a needless expiry: once in a run with 102 range deletes at 0d1ddf6.
   With 388 deletes it reported 12. The six that it printed all lay between a deletion's commit and its response.
+  At f1a2bdc, four runs with 343 deletes had 19 such reads and no other violation. Each named a revision between the request and the response of a deletion that overlapped its range.
+  Two runs without range deletes had no violation.
 - A range delete waits for moves of its keys, and for other range deletes on its shards.
 - Each one raises the bounds of all keys, so the next read on every shard waits for a round.
 
