@@ -130,8 +130,7 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 			return err
 		}
 	}
-	// The move that causes a conflict may have started after state, or have finished before the reply.
-	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalog.ErrConflict) && len(state.Moves)+len(s.View.GetState().Moves) > 0 {
+	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalog.ErrConflict) && isConflictTransient(s.View.GetState(), command) {
 		return newUnavailableError("%v", err)
 	} else if err != nil {
 		return err
@@ -148,6 +147,13 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 		return cmp.Or(s.finishIngest(task, &Request{ID: request.ID}), err)
 	}
 	return err
+}
+
+// isConflictTransient reports whether a repetition of the refused command may succeed. state is at least as new
+// as the refusal, so the move that caused it may have finished.
+func isConflictTransient(state *cluster.State, command catalog.BeginIngest) bool {
+	_, _, err := catalog.ApplyCommand(state, command)
+	return err == nil || len(state.Moves) > 0
 }
 
 // checkCurrentIngest returns nil once the view shows the ingest id as running.
