@@ -8,5 +8,6 @@
 - **Fix:** a binary search, and one copy. The results are the same, so no format changes.
 - **Notes:** the lead named only the first step. With that fix alone, one election remained. The controller still reads all rules in each round, and a waiting command searches them for each of its parts.
 - **Cost:** none.
-- **Tests:** `TestManyRulesDoNotEachCopyTheRoutingTable` (catalog) fails without the second fix. `TestDescribeRulesAgreesWithAScanOfAllViolations` (controller) checks the result of the first, but not its duration.
+- **Tests:** `TestManyRulesDoNotEachCopyTheRoutingTable` (catalog) fails without the second fix. `TestDescribeRulesAgreesWithAScanOfAllViolations` (controller) checks the result of the first.
+  `TestManyRulesDoNotEachScanTheViolations` counts its reads of violations: with a scan for each rule, 403,204 against a limit of 22,528.
   `many-parts-cause-elections.py` had no election in three runs. With a ninth split that waits for its parts, it had one election in three further runs, at a load average above 40. No command failed.

@@ -80,20 +80,27 @@ func (c *adminController) listRules(*eventloop.Task, struct{}) ([]admin.Rule, er
 
 // describeRules returns an element for each element of state.Rules.
 func describeRules(state *cluster.State) []admin.Rule {
-	described := make([]admin.Rule, len(state.Rules))
 	if len(state.Rules) == 0 {
-		return described
+		return []admin.Rule{}
 	}
 	violations := convertRules(state.Rules).ListViolations(state.Routing)
-	hasViolation := map[domain.ShardID]bool{}
-	for _, route := range violations {
-		hasViolation[route.Shard] = true
+	return evaluateRules(state, len(violations), func(index int) keyspace.Route { return violations[index] })
+}
+
+// evaluateRules is describeRules for violationCount sorted, disjoint routes. Tests count the calls of getViolation.
+func evaluateRules(state *cluster.State, violationCount int, getViolation func(index int) keyspace.Route) []admin.Rule {
+	described, hasViolation := make([]admin.Rule, len(state.Rules)), map[domain.ShardID]bool{}
+	for index := range violationCount {
+		hasViolation[getViolation(index).Shard] = true
 	}
 	for index, rule := range state.Rules {
 		result := admin.Rule{Span: rule.GetSpan(), Kind: admin.RulePin, Shards: rule.Shards, ShardCount: rule.SpreadCount}
-		// The violations are sorted and disjoint. A scan for each of thousands of rules would block the catalog's loop.
-		next := sort.Search(len(violations), func(index int) bool { return violations[index].End == "" || violations[index].End > result.Start })
-		result.IsSatisfied = next == len(violations) || !violations[next].Overlaps(result.Span)
+		// A scan for each of thousands of rules would block the catalog's loop.
+		next := sort.Search(violationCount, func(index int) bool {
+			end := getViolation(index).End
+			return end == "" || end > result.Start
+		})
+		result.IsSatisfied = next == violationCount || !getViolation(next).Overlaps(result.Span)
 		if rule.IsExclusive {
 			result.Kind = admin.RuleReserve
 			result.IsSatisfied = result.IsSatisfied && !slices.ContainsFunc(rule.Shards, func(id domain.ShardID) bool { return hasViolation[id] })

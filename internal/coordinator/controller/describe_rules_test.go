@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,5 +36,25 @@ func TestDescribeRulesAgreesWithAScanOfAllViolations(t *testing.T) {
 			})
 			require.Equal(t, !isViolated, rule.IsSatisfied, "rule %d of %v with routes %v", index, state.Rules, state.Routing)
 		}
+	}
+}
+
+func TestManyRulesDoNotEachScanTheViolations(t *testing.T) {
+	const ruleCount = 1024
+	for _, isExclusive := range []bool{false, true} {
+		state := &cluster.State{Routing: keyspace.Table{{Shard: 1}}}
+		for index := range ruleCount {
+			rule := cluster.PlacementRule{Prefix: fmt.Sprintf("/registry/pods/%04d/", index), Shards: []domain.ShardID{2}, IsExclusive: isExclusive}
+			if state.Rules = append(state.Rules, rule); index%2 == 0 {
+				state.Routing = state.Routing.Assign(rule.GetSpan(), 2)
+			}
+		}
+		violations, readCount := convertRules(state.Rules).ListViolations(state.Routing), 0
+		require.Len(t, violations, ruleCount/2)
+		require.Equal(t, describeRules(state), evaluateRules(state, len(violations), func(index int) keyspace.Route {
+			readCount++
+			return violations[index]
+		}))
+		require.Less(t, readCount, 2*ruleCount*bits.Len(ruleCount), "isExclusive=%v", isExclusive)
 	}
 }
