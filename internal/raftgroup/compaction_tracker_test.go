@@ -1,6 +1,9 @@
 package raftgroup
 
 import (
+	"cmp"
+	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -9,20 +12,26 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
-// compactionTracker makes the compactions on a small disk end between two events. They run in real time, so on a
-// busy machine one would otherwise hold its space for any number of simulated seconds.
+// compactionTracker lets a node compact between two events. Pebble's own compactions run in real time, so on a
+// busy machine one would hold its space for any number of simulated seconds, and no metric shows one that is about to start.
 type compactionTracker struct {
-	// hasNewFiles is true after a flush or a compaction, either of which may start a compaction.
-	hasNewFiles atomic.Bool
+	// threshold is the L0CompactionThreshold of the node's databases, or zero if finishBackgroundWork must not compact them.
+	threshold  int
+	hasFlushed atomic.Bool
 	// hasFilledDisk is true if the outputs of a compaction did not fit beside its inputs.
 	hasFilledDisk atomic.Bool
 }
 
+// trackCompactions replaces the automatic compactions of options, unless the test observes them with its own EventListener.
 func (n *testNode) trackCompactions(options *engine.Options) *engine.Options {
+	if !options.DisableAutomaticCompactions && options.EventListener == nil {
+		n.compactions.threshold = cmp.Or(options.L0CompactionThreshold, pebble.DefaultOptions().L0CompactionThreshold)
+		options.DisableAutomaticCompactions, options.DisableTableStats, options.L0StopWritesThreshold = true, true, math.MaxInt32
+		options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	}
 	options.AddEventListener(pebble.EventListener{
-		FlushEnd: func(pebble.FlushInfo) { n.compactions.hasNewFiles.Store(true) },
+		FlushEnd: func(pebble.FlushInfo) { n.compactions.hasFlushed.Store(true) },
 		CompactionEnd: func(info pebble.CompactionInfo) {
-			n.compactions.hasNewFiles.Store(true)
 			if getDiskUsage := n.getDiskUsage.Load(); getDiskUsage != nil && info.Err == nil {
 				if usage, err := (*getDiskUsage)(); err == nil && usage.AvailBytes == 0 {
 					n.compactions.hasFilledDisk.Store(true)
@@ -33,24 +42,36 @@ func (n *testNode) trackCompactions(options *engine.Options) *engine.Options {
 	return options
 }
 
-// waitForCompactions also waits for the deletion of their inputs.
-func (n *testNode) waitForCompactions() {
-	for n.compactions.hasNewFiles.Swap(false) && !n.IsDown() && n.getGroup() != nil {
-		db := n.getGroup().database.db.GetPebble()
-		for db.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(100 * time.Microsecond)
-		}
-		db.TestOnlyWaitForCleaning()
+// finishBackgroundWork waits for the flushes of full buffers, and compacts the database if level 0 has reached Pebble's threshold.
+func (n *testNode) finishBackgroundWork() {
+	if n.host == nil {
+		return
+	}
+	n.host.databases.buffers.WaitForFlushes()
+	if !n.compactions.hasFlushed.Swap(false) || n.compactions.threshold == 0 || n.IsDown() || n.getGroup() == nil {
+		return
+	}
+	if d := n.getGroup().database; !d.isRetired() && 2*int(d.db.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
+		_ = d.db.Compact(context.Background(), []byte{0}, []byte{0xff}) // The host receives the error, like that of an automatic compaction.
 	}
 }
 
-// RunUntil is that of world.World, but waits for the compactions on small disks after each event.
+// flushWaitingMachine applies no entry during the flush of a full buffer, so the seed determines the contents of each table.
+type flushWaitingMachine struct {
+	testMachine
+	buffers *engine.Pool
+}
+
+func (m flushWaitingMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+	defer m.buffers.WaitForFlushes()
+	return m.testMachine.Apply(batch, entry)
+}
+
+// RunUntil is that of world.World, but calls finishBackgroundWork after each event.
 func (c *testCluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 	return c.World.RunUntil(timeout, func() bool {
 		for _, node := range c.nodes {
-			if node.getDiskUsage.Load() != nil {
-				node.waitForCompactions()
-			}
+			node.finishBackgroundWork()
 		}
 		return condition()
 	})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -271,18 +272,17 @@ func TestDamageIsNotSentInASnapshot(t *testing.T) {
 }
 
 func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
+	var hasRewriteBegun atomic.Bool
 	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
 		options := mvcc.NewPebbleOptions(nil)
-		policy := options.Experimental.ValueSeparationPolicy()
-		policy.RewriteMinimumAge = 0
-		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+		options.EventListener = &pebble.EventListener{BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { hasRewriteBegun.Store(true) }}
 		return options
 	}})
 	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
 	damaged := victim.getGroup().database
 	require.NoError(t, damaged.db.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
 	require.NoError(t, damaged.db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	require.Eventually(t, func() bool { return damaged.getDamage() != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return hasRewriteBegun.Load() && damaged.getDamage() != nil }, time.Minute, time.Millisecond)
 	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
 }
 

@@ -124,7 +124,9 @@ func (c *testCluster) close() {
 
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
-	options.NewMachine = func(*Group, *engine.DB, []byte) (Machine, error) { return testMachine{}, nil }
+	options.NewMachine = func(group *Group, _ *engine.DB, _ []byte) (Machine, error) {
+		return flushWaitingMachine{buffers: group.host.databases.buffers}, nil
+	}
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }
 	}

@@ -149,6 +149,23 @@ func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
+// The file stands for the output of a slow compaction.
+func TestSnapshotConvergesAfterAnotherFileHasTakenTheSpaceOfItsLog(t *testing.T) {
+	const filePath = testDirectory + "/output"
+	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
+	retained := &leader.getGroup().truncator.retained
+	for retained.getSize() < 800<<10 {
+		writeEntries(tickInterval)
+		require.Less(t, c.GetTime(), time.Minute)
+	}
+	require.NoError(t, world.EditFile(leader.disk, filePath, func([]byte) []byte { return make([]byte, 1500<<10) }))
+	writeEntries(2 * maintenanceInterval)
+	require.Nil(t, retained.log, "the log stays in the reserve of the disk")
+	require.NoError(t, leader.disk.Remove(filePath))
+	writeEntries(25 * time.Second)
+	require.Greater(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
+}
+
 func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
 	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
 	for writeEntries(time.Second) == 0 {

@@ -33,7 +33,7 @@ func sumFileSizes(fs vfs.FS, path string) (byteCount int64) {
 // setFreeBytes gives the node a disk of smallDiskBytes, whose free space follows its files from now on.
 // getFreeBytes stays zero once a compaction has filled it.
 func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
-	n.waitForCompactions()
+	n.finishBackgroundWork()
 	disk := n.disk
 	limit := sumFileSizes(disk, testDirectory) + freeBytes
 	measureFreeBytes := func() int64 { return limit - sumFileSizes(disk, testDirectory) }

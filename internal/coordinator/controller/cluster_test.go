@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 const (
@@ -88,6 +89,8 @@ func (c *testCluster) startNode(id domain.NodeID) {
 	}
 	options, process := c.options, c.StartNode(id)
 	options.FS, c.processes[id] = c.disks[id], process
+	// A full buffer would be flushed in real time. The default holds less than the 32 MiB of startDistantDestination.
+	options.Replication.WriteBuffers = engine.NewPool(128 << 20)
 	process.Run(func() {
 		var err error
 		c.nodes[id], err = node.Start(process.Loop, options)

@@ -88,6 +88,15 @@ func (p *Pool) IsNearlyFull() bool {
 	return p.totalSize > p.limit/4*3
 }
 
+// WaitForFlushes returns once no buffer is being flushed or is scheduled for that. Tests in simulated time use it.
+func (p *Pool) WaitForFlushes() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.totalSize > p.fillingSize {
+		p.released.Wait()
+	}
+}
+
 // waitForMemory returns once neither the pool nor the active buffer of db is full.
 func (p *Pool) waitForMemory(db *DB) {
 	p.mutex.Lock()
