@@ -17,6 +17,7 @@ type Catalog interface {
 	// StartMember returns the member's initial counter. It fails unless epoch is open.
 	StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error)
 	// RaiseCeiling moves the ceiling far above counter, and removes the gaps. It fails unless epoch is open.
+	// If the local view lacked a higher ceiling, it may only update the view, so the caller must check its ceiling again.
 	RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision, keepsInitialGap bool) error
 	// SealEpoch makes all later starts and raises of epoch fail.
 	SealEpoch(task *eventloop.Task, epoch uint64) error

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 func TestRestartsDoNotOutrunTheRestoreFloor(t *testing.T) {
@@ -29,4 +31,51 @@ func TestCeilingHeadroomFollowsTheLoad(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	revision := c.allocateRevision(gateway, 0)
 	require.Greater(t, gateway.view.GetState().Sequencer.Ceiling, revision+revision/8)
+}
+
+// A client can pass the first counter of one member to another member, whose view lacks that start.
+func TestRestartsOfAnUnusedClusterKeepAllGaps(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			const restartCount = 4
+			c := newTestCluster(t, seed)
+			gateway := c.startCluster()
+			c.RunFor(time.Second)
+			c.DelayRate, c.MaxDelay = 0.2, 20*time.Millisecond
+			for range restartCount {
+				for _, id := range c.coordinators {
+					c.startNode(id, cluster.RoleCoordinator)
+				}
+				for deadline := c.GetTime() + 3*time.Second; c.GetTime() < deadline; {
+					c.allocateRevision(gateway, 0)
+				}
+			}
+			state := c.waitForLeader().view.GetState().Sequencer
+			require.NotZero(t, state.Gap)
+			require.Len(t, state.RestartGaps, restartCount*len(c.coordinators))
+		})
+	}
+}
+
+func TestOnlyARaiseAtTheCurrentCeilingRemovesTheGaps(t *testing.T) {
+	c := newTestCluster(t, 1)
+	gateway, leader := c.startCluster(), c.waitForLeader()
+	c.RunFor(time.Second)
+	raiseKnownCeiling := func() cluster.Sequencer {
+		c.runTask(gateway, func(task *eventloop.Task) {
+			known := gateway.view.GetState().Sequencer
+			require.NoError(t, gateway.client.RaiseCeiling(task, known.Epoch, known.Ceiling, false))
+		})
+		return gateway.view.GetState().Sequencer
+	}
+	c.startNode(leader.Loop.ID%3+1, cluster.RoleCoordinator)
+	c.waitUntil("the member has started", func() bool { return len(leader.view.GetState().Sequencer.RestartGaps) > 0 })
+	started := leader.view.GetState().Sequencer
+	require.Less(t, gateway.view.GetState().Sequencer.Ceiling, started.Ceiling)
+	require.Equal(t, started, raiseKnownCeiling())
+
+	raised := raiseKnownCeiling()
+	require.Greater(t, raised.Ceiling, started.Ceiling)
+	require.Zero(t, raised.Gap)
+	require.Empty(t, raised.RestartGaps)
 }

@@ -56,6 +56,13 @@ func (c *Client) StartMember(task *eventloop.Task, epoch uint64, member cluster.
 
 // RaiseCeiling implements sequencer.Catalog.
 func (c *Client) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision, keepsInitialGap bool) error {
+	// Another member starts at the ceiling and raises it, and a client can pass that counter on before the view has the start.
+	// A raise would then only remove the gaps. The empty reservation updates the view.
+	if known := c.view.GetState().Sequencer; known.Gap.End > 0 && counter >= known.Ceiling {
+		if _, err := c.Execute(task, ReserveRevisions{}); err != nil || c.view.GetState().Sequencer.Ceiling > known.Ceiling {
+			return err
+		}
+	}
 	_, err := c.Execute(task, raiseCeiling{Epoch: epoch, Counter: counter, KeepsInitialGap: keepsInitialGap})
 	return err
 }
