@@ -11,8 +11,10 @@ import (
 // ProbeTimeout is the timeout of a call whose late reply is still useful.
 const ProbeTimeout = 10 * time.Second
 
-// pingPadding exceeds one packet of an ordinary network.
-var pingPadding [2048]byte
+// MaxPacketSize exceeds the TCP payload of one packet, also of a jumbo frame.
+const MaxPacketSize = 9 << 10
+
+var pingPadding [MaxPacketSize]byte
 
 // ping is answered with a copy of itself.
 type ping struct{ Padding []byte }

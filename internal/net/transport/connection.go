@@ -25,6 +25,8 @@ const (
 	checkInterval             = 200 * time.Millisecond
 	acknowledgementCheckCount = 8
 	maxSilentCheckCount       = 20
+	// overdueCheckCount is the silence by which a healthy peer's acknowledgement has arrived.
+	overdueCheckCount = acknowledgementCheckCount + 2
 
 	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists. A gateway of a
 	// large cluster has thousands of idle connections.
@@ -268,8 +270,13 @@ func (c *connection) checkLiveness() {
 	if isThrottled || countCheck(&c.unacknowledgedCheckCount) >= acknowledgementCheckCount {
 		c.writeFrames(acknowledgementFrame, false)
 	}
-	if !isThrottled && countCheck(&c.silentCheckCount) >= maxSilentCheckCount {
+	if isThrottled {
+		return
+	}
+	if count := countCheck(&c.silentCheckCount); count >= maxSilentCheckCount {
 		c.cancel(errSilent)
+	} else if count == overdueCheckCount && c.id.isBulk {
+		c.driver.Post(func() { c.driver.sendLargePacket(c.id.peer) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -44,6 +46,8 @@ type link struct {
 	// dialBackoff is zero unless the last connection or dial has failed, at closeTime.
 	dialBackoff, closeTime time.Duration
 	isFailing              bool // the last failure has been logged
+	// isBypassed is set on a bulk link from a failed dial to a connected peer until the next connection or disconnect.
+	isBypassed bool
 }
 
 func (d *Driver) getLink(id linkID) *link {
@@ -53,6 +57,38 @@ func (d *Driver) getLink(id linkID) *link {
 		d.links[id] = found
 	}
 	return found
+}
+
+// isConnected reports whether the link to peer that is not for bulk messages has an established connection.
+func (d *Driver) isConnected(peer domain.NodeID) bool {
+	l := d.links[linkID{peer: peer}]
+	return l != nil && len(l.connections) > 0 && l.connections[0].establishTime != 0
+}
+
+// selectLink returns the link for message. A peer that accepts no new connection gets its bulk messages on the
+// other link, because its pings would not notice their loss. The dials of the bulk link continue meanwhile.
+func (d *Driver) selectLink(peer domain.NodeID, message wire.Message) *link {
+	_, isBulk := message.(wire.BulkMessage)
+	l := d.getLink(linkID{peer, isBulk})
+	if !l.isBypassed || d.isStopped.Load() {
+		return l
+	}
+	d.ensureConnection(l)
+	return d.getLink(linkID{peer: peer})
+}
+
+// sendLargePacket sends empty frames on the link that carries the pings. If the path loses only large packets,
+// that link then stalls like the bulk link, so the probers of both nodes notice the fault.
+func (d *Driver) sendLargePacket(peer domain.NodeID) {
+	if d.isConnected(peer) {
+		d.links[linkID{peer: peer}].connections[0].sendFrames(bytes.Repeat(acknowledgementFrame, eventloop.MaxPacketSize/frameHeaderSize), false)
+	}
+}
+
+func (d *Driver) ensureConnection(l *link) {
+	if len(l.connections) == 0 {
+		l.connections = append(l.connections, d.startDial(l))
+	}
 }
 
 func (l *link) getUnsentBytes() int {
@@ -79,9 +115,8 @@ func (d *Driver) GetUnsentBytes(to domain.NodeID) int {
 
 // Send implements eventloop.Driver.
 func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
-	_, isBulk := envelope.Message.(wire.BulkMessage)
-	l := d.getLink(linkID{to, isBulk})
-	start := len(l.frames)
+	l := d.selectLink(to, envelope.Message)
+	start, isBulk := len(l.frames), l.id.isBulk
 	if l.frames == nil && isBulk {
 		l.frames = getLargeBuffer()
 	}
@@ -146,9 +181,7 @@ func (d *Driver) flushLink(l *link) {
 		}
 		d.mailbox.addEvents(0, events...)
 	} else {
-		if len(l.connections) == 0 {
-			l.connections = append(l.connections, d.startDial(l))
-		}
+		d.ensureConnection(l)
 		d.Statistics.WriteCount.Add(1)
 		l.connections[0].sendFrames(l.frames, !isRetained)
 	}
@@ -167,7 +200,7 @@ func (d *Driver) handleEstablished(c *connection) {
 	if l.isFailing {
 		d.options.Logger.Info("connected to peer", "peer", c.id.peer, "bulk", c.id.isBulk)
 	}
-	c.establishTime, l.dialBackoff, l.isFailing = d.GetTime(), 0, false
+	c.establishTime, l.dialBackoff, l.isFailing, l.isBypassed = d.GetTime(), 0, false, false
 	if c.isInbound {
 		l.addInboundConnection(c)
 	}
@@ -204,6 +237,13 @@ func (d *Driver) handleClosed(c *connection, cause error) {
 	if !l.isFailing && !errors.Is(cause, errJoined) {
 		l.isFailing = true
 		d.options.Logger.Info("no connection to peer", "peer", c.id.peer, "bulk", c.id.isBulk, "cause", cause)
+	}
+	if l.isBypassed {
+		return // The dial had no messages.
+	}
+	if bulk := d.links[linkID{c.id.peer, true}]; bulk != nil {
+		hasDialFailed := l == bulk && c.establishTime == 0 && len(l.connections) == 0
+		bulk.isBypassed = (bulk.isBypassed || hasDialFailed) && d.isConnected(c.id.peer)
 	}
 	d.Statistics.DisconnectCount.Add(1)
 	d.Loop.DeliverDisconnect(c.id.peer)

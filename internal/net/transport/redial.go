@@ -30,10 +30,8 @@ func (d *Driver) getBackoffLimit() time.Duration {
 // getDialTimeout always allows for a long round trip on the bulk link to a connected peer.
 // A failed dial counts as a disconnect, which ends the calls and feeds on the other link too.
 func (d *Driver) getDialTimeout(id linkID) time.Duration {
-	other := d.links[linkID{peer: id.peer}]
-	isConnected := other != nil && len(other.connections) > 0 && other.connections[0].establishTime != 0
 	timeout := minDialTimeout
-	if isConnected || rand.IntN(longDialOdds) == 0 {
+	if d.isConnected(id.peer) || rand.IntN(longDialOdds) == 0 {
 		timeout = longDialTimeout
 	}
 	return timeout

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+func TestBulkMessagesUseTheOtherLinkWhileDialsFail(t *testing.T) {
+	t.Parallel()
+	peer := startNode(t, 2, "")
+	var canDial atomic.Bool
+	canDial.Store(true)
+	node := startNode(t, 1, "", func(options *Options) {
+		options.ResolveAddress = func(domain.NodeID) string {
+			if canDial.Load() {
+				return peer.address
+			}
+			return ""
+		}
+	})
+	node.requireEcho(t, 2)
+	canDial.Store(false)
+	request := &bulkMessage{echoMessage{Data: make([]byte, 1<<20)}}
+	_, err := node.callPeer(2, request)
+	require.ErrorIs(t, err, eventloop.ErrDisconnected)
+	_, err = peer.callPeer(1, request)
+	require.ErrorIs(t, err, eventloop.ErrDisconnected)
+
+	callPeer := func() (isBypassed bool) {
+		reply, err := node.callPeer(2, request)
+		require.NoError(t, err)
+		require.Equal(t, request.Data, reply.(*bulkMessage).Data)
+		node.runOnLoop(func() { isBypassed = node.getLink(linkID{2, true}).isBypassed })
+		return isBypassed
+	}
+	for range 20 {
+		require.True(t, callPeer())
+		time.Sleep(minDialBackoff)
+	}
+	require.EqualValues(t, 1, node.Statistics.DisconnectCount.Load())
+
+	canDial.Store(true)
+	for startTime := time.Now(); callPeer(); {
+		require.Less(t, time.Since(startTime), testTimeout)
+	}
+}
+
+func TestSilentBulkLinkCausesALargePacketOnTheOtherLink(t *testing.T) {
+	t.Parallel()
+	listener := listenOnLoopback(t)
+	defer func() { require.NoError(t, listener.Close()) }()
+	node := startNode(t, 1, listener.Addr().String())
+	node.runOnLoop(func() { node.Loop.Notify(2, &echoMessage{}) })
+	peer := acceptPeer(t, listener)
+	_, err := peer.Write(acknowledgementFrame)
+	require.NoError(t, err)
+	node.runOnLoop(func() { node.Loop.Notify(2, &bulkMessage{}) })
+	acceptPeer(t, listener)
+	_, err = io.ReadFull(peer, make([]byte, eventloop.MaxPacketSize))
+	require.NoError(t, err)
+}
