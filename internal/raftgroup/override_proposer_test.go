@@ -214,6 +214,35 @@ func TestProposersWithoutTheListOfTheOwnerKeepItsZone(t *testing.T) {
 	require.NoError(t, c.checkReturnAfterZoneFailure(c.owner, c.added[2]))
 }
 
+// checkReturnAfterLossOfOwnerLists fails node 9 long before the owner, whose list the proposers then lose, as in a catalog recovery.
+// Nothing that the proposers observe before the second zone fails depends on isZoneRestarted.
+func checkReturnAfterLossOfOwnerLists(t *testing.T, isZoneRestarted bool) (overrideTest, error) {
+	t.Helper()
+	c := startOverrideTest(t)
+	c.replaceStorageNodes()
+	crashNodes(c.added[2])
+	c.RunFor(2 * witnessSilenceTimeout)
+	crashNodes(c.owner)
+	c.RunFor(maintenanceInterval / 2)
+	for _, node := range c.nodes[:2] {
+		node.host.witnessSelector.ownerLists = ownerListRecord{}
+	}
+	if !isZoneRestarted {
+		return c, c.checkReturnAfterZoneFailure(c.owner)
+	}
+	c.owner.bootRecord = nil
+	return c, c.checkReturnAfterZoneFailure(c.owner, c.added[2])
+}
+
+func TestKnownIssueProposersWithoutTheListOfTheOwnerKeepADeadZone(t *testing.T) {
+	_, err := checkReturnAfterLossOfOwnerLists(t, true)
+	require.NoError(t, err)
+	c, err := checkReturnAfterLossOfOwnerLists(t, false)
+	knownissue.ExpectFailure(t, err, "has no leader")
+	c.restartNodes(c.added[2])
+	require.True(t, c.electsLeader([]*testNode{c.nodes[0], c.owner}))
+}
+
 // The owner restarts within witnessSilenceTimeout of the failure of node 9, so it still lists that node when it stops.
 func TestKnownIssueRestartedOwnerKeepsADeadZone(t *testing.T) {
 	c := startOverrideTest(t)
