@@ -59,6 +59,10 @@ type importer struct {
 	// leasedKeys has the keys with a lease that the last comparison read, unless they have changed since.
 	leasedKeys      map[string]leasedKey
 	correctionCount int64
+	// The last correction finished reading etcd's TTLs at expiryReadTime, in expiryReadTerm or a later term.
+	expiryReadTime      time.Time
+	expiryReadTerm      uint64
+	slowCorrectionCount int
 	// The target has every change above historyFloor. samples are in ascending order.
 	historyFloor, discardedRevision domain.Revision
 	samples                         []revisionSample

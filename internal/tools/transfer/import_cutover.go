@@ -99,10 +99,13 @@ func (i *importer) checkCutover(ctx context.Context) error {
 		return err
 	}
 	// Silence may also mean that the watch lags.
-	if err := i.catchUp(ctx); err != nil || i.getSourceVersion() == i.compared {
+	if err := i.catchUp(ctx); err != nil {
 		return err
 	}
-	return i.newActiveWriterError()
+	if i.getSourceVersion() != i.compared {
+		return i.newActiveWriterError()
+	}
+	return i.checkLastCorrection()
 }
 
 // checkQuietPeriod returns nil if clients could write to the source for period, and have not.

@@ -21,6 +21,8 @@ const (
 	deadlineCallKeyCount = 1024
 	// clockTolerance covers the interval of a shard's clock entries, and the drift between machines.
 	clockTolerance = time.Second
+	// maxSlowCorrectionCount limits the repetitions, so that an import over a permanently slow link finishes.
+	maxSlowCorrectionCount = 3
 )
 
 // leasedKey is a live version in the target that expires at expiry, by the local monotonic clock.
@@ -31,6 +33,8 @@ type leasedKey struct {
 	// clockLag is the part of expiry that addClockLags has inferred from another key. It must hide no early deadline.
 	clockLag    time.Duration
 	isCorrected bool
+	// mayBeLate is true if the call with the last correction took over deadlineTolerance. Its TTL counts from its arrival.
+	mayBeLate bool
 }
 
 // recordLeasedKeys must receive page directly after the target has sent it.
@@ -50,15 +54,34 @@ func (i *importer) correctDeadlines(ctx context.Context) error {
 	for _, stored := range i.leasedKeys {
 		leases[stored.lease] = true
 	}
-	expiries, err := i.monitor.getAvailability().member.readCurrentExpiries(ctx, leases)
+	availability := i.monitor.getAvailability()
+	expiries, err := availability.member.readCurrentExpiries(ctx, leases)
 	if err != nil {
 		return fmt.Errorf("%w until etcd reports the TTLs of its leases: %w", errCutoverDelayed, err)
 	}
+	i.expiryReadTime, i.expiryReadTerm = time.Now(), availability.term
 	// This deletes the keys of the revoked leases.
 	if err := i.catchUp(ctx); err != nil {
 		return err
 	}
 	return i.storeDeadlines(ctx, expiries)
+}
+
+// checkLastCorrection returns errCutoverDelayed if correctDeadlines must run again. While the import waited for
+// the target, etcd may have extended a lease, a shard's clock may have stopped, or a TTL may have arrived late.
+func (i *importer) checkLastCorrection() error {
+	switch elapsed := time.Since(i.expiryReadTime); {
+	case len(i.leasedKeys) == 0:
+	case i.monitor.getAvailability().term != i.expiryReadTerm:
+		return fmt.Errorf("%w for another correction of the TTLs, because an election in etcd has extended its leases", errCutoverDelayed)
+	case elapsed <= deadlineTolerance:
+	case i.slowCorrectionCount < maxSlowCorrectionCount:
+		i.slowCorrectionCount++
+		return fmt.Errorf("%w for another correction of the TTLs, because the last one took %v", errCutoverDelayed, elapsed.Round(time.Second))
+	default:
+		i.reporter.ReportMessage("warning: the last correction of the TTLs took %v, so they may differ from etcd's by that much more", elapsed.Round(time.Second))
+	}
+	return nil
 }
 
 // addClockLags adds to i.leasedKeys the time for which the clock of their shard has stood still since the
@@ -122,7 +145,7 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 		if expiry.isRevoked {
 			return fmt.Errorf("etcd has key %q, but not its lease %x; delete the key or write it again", key, stored.lease)
 		}
-		if isEarly(key) || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
+		if isEarly(key) || stored.mayBeLate || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
 			keys = append(keys, key)
 		}
 	}
@@ -140,11 +163,19 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 		stored.expiry, stored.clockLag, stored.isCorrected = expiries[stored.lease].latest, 0, true
 		i.leasedKeys[key] = stored
 	}
+	return i.sendDeadlines(ctx, keys)
+}
+
+// sendDeadlines stores the expiry that i.leasedKeys has for each of keys, and sets its mayBeLate.
+func (i *importer) sendDeadlines(ctx context.Context, keys []string) error {
 	i.correctionCount++
+	chunks := slices.Collect(slices.Chunk(keys, deadlineCallKeyCount))
+	callDurations := make([]time.Duration, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxCallCount)
-	for chunk := range slices.Chunk(keys, deadlineCallKeyCount) {
+	for index, chunk := range chunks {
 		group.Go(func() error {
+			startTime := time.Now()
 			request := ingest.Request{Operation: ingest.SetDeadlines, ID: i.id}
 			for _, key := range chunk {
 				stored := i.leasedKeys[key]
@@ -152,8 +183,15 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 					domain.KeyValue{Key: key, ModRevision: stored.modRevision, Version: i.correctionCount, Deadline: max(time.Until(stored.expiry), 1)})
 			}
 			_, err := i.target.callGateway(ctx, request)
+			callDurations[index] = time.Since(startTime)
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	for index, key := range keys {
+		stored := i.leasedKeys[key]
+		stored.mayBeLate = callDurations[index/deadlineCallKeyCount] > deadlineTolerance
+		i.leasedKeys[key] = stored
+	}
+	return err
 }
