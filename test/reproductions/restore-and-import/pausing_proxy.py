@@ -1,0 +1,1 @@
+../operator-tools/pausing_proxy.py

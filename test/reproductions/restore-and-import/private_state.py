@@ -1,0 +1,1 @@
+../recovery-plans/private_state.py

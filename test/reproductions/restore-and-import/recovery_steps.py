@@ -1,0 +1,1 @@
+../witness-fixes/recovery_steps.py

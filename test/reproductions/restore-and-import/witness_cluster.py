@@ -1,0 +1,1 @@
+../witness-fixes/witness_cluster.py

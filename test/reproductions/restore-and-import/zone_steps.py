@@ -1,0 +1,1 @@
+../override-fixes/zone_steps.py
