@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
@@ -52,7 +53,11 @@ func (n *testNode) finishBackgroundWork() {
 		return
 	}
 	if d := n.getGroup().database; !d.isRetired() && 2*int(d.db.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
-		_ = d.db.Compact(context.Background(), []byte{0}, []byte{0xff}) // The host receives the error, like that of an automatic compaction.
+		// DB.Compact would proceed in parts, which take less space than an automatic compaction. The flush enables
+		// the scheduler of a database that has just been opened. The host receives any error as a background error.
+		_ = errors.Join(d.db.Flush(), d.db.GetPebble().Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+		d.db.GetPebble().TestOnlyWaitForCleaning()
+		n.compactions.hasFlushed.Store(false)
 	}
 }
 

@@ -13,6 +13,8 @@
   compacts the database itself at Pebble's threshold, between two events. It still records a compaction that fills the disk. No limit, seed or check has changed.
 - **What failed:** a complete wait for automatic compactions. Pebble selects the next one after it has stopped counting the previous one, and nothing shows that interval.
 - **Cost:** the tests compact the whole database, and only a replica's current one. `TestDamageInABlobRewriteDoesNotPanic` keeps automatic compactions.
+- **Strictness:** five planted bugs in the space limits fail with the new harness. A sixth, a compaction that reserves no space, failed 4 of 20 runs with the old harness and
+  none with the new one. `TestCompactionThatDoesNotFitIsAbandoned` in `engine` finds it.
 - **Test:** the digests of all tests of the package are now equal between runs. `TestSnapshotConvergesAfterAnotherFileHasTakenTheSpaceOfItsLog` forces the failing schedule.
 
 ## The same kind in `controller`
