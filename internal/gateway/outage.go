@@ -10,7 +10,7 @@ import (
 )
 
 // ErrShardDown refuses a request, which has then had no effect. It wraps ErrUnavailable.
-var ErrShardDown = fmt.Errorf("%w: too many requests wait for a shard that has had no leader for %v", ErrUnavailable, shardclient.OutageTimeout)
+var ErrShardDown = fmt.Errorf("%w: too many requests wait for a shard that has had no working leader for %v", ErrUnavailable, shardclient.OutageTimeout)
 
 func newShardDownError(key string) error { return fmt.Errorf("%w: key %q", ErrShardDown, key) }
 

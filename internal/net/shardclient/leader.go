@@ -20,6 +20,8 @@ type shardState struct {
 	// contactTime is the time of the last reply from the leader, of the news of its election, or of
 	// the end of an idle period.
 	contactTime time.Duration
+	// progressTime is like contactTime, but ignores the replies of a leader that leaves the operations unanswered.
+	progressTime time.Duration
 	// searchTime sums the intervals of monitor. Unlike the silence, it excludes a pause of this process.
 	searchTime time.Duration
 	// failedScanCount is the number of scans and history reads that are being retried.
@@ -88,7 +90,8 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 		// Within a known term only the leader's own word counts, since followers learn of its
 		// failure no sooner than this client.
 		if header.Term > s.term {
-			s.contactTime, s.latency = s.client.loop.GetTime(), 0
+			s.recordContact(true)
+			s.latency = 0
 		}
 		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)
@@ -97,9 +100,16 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 		s.forgetLeader()
 	}
 	if node == s.leader {
-		s.contactTime = s.client.loop.GetTime()
+		// A leader that returns from a long silence has had no time to answer the operations.
+		s.recordContact(s.operations.Len() == 0 || s.getSilence() >= OutageTimeout/4)
 	}
 	return reply
+}
+
+func (s *shardState) recordContact(isProgress bool) {
+	if s.contactTime = s.client.loop.GetTime(); isProgress {
+		s.progressTime = s.contactTime
+	}
 }
 
 func (s *shardState) forgetLeader() {
@@ -117,7 +127,7 @@ func (s *shardState) startMonitor() bool {
 	if s.monitor.IsPending() {
 		return false
 	}
-	s.contactTime = s.client.loop.GetTime()
+	s.recordContact(true)
 	s.monitorLeader()
 	return true
 }

@@ -219,6 +219,9 @@ func (op *operation) send() {
 			op.mayBeQueued = false
 		}
 		reply := shard.observeResult(node, message, err)
+		if reply != nil {
+			shard.recordOperationReply(op.finishWrite != nil, reply.GetHeader().Status)
+		}
 		if callNumber != op.callNumber {
 			// A late success counts only for the open attempt: a later one may still succeed where that of the reply did not.
 			if reply != nil && reply.GetHeader().Status == wire.StatusOK && op.shard == shard && term == shard.term && attempt == op.getAttempt() {

@@ -16,12 +16,26 @@ const (
 	MaxOutageWaiters = 8
 )
 
-// GetOutageDuration returns for how long the client has searched for a leader of shard without a reply from one.
+// GetOutageDuration returns for how long the client has searched for a leader of shard without a reply from one, or for
+// how long other shards have committed writes while that leader has left the operations unanswered.
 func (c *Client) GetOutageDuration(shard domain.ShardID) time.Duration {
 	return c.getShard(shard).getOutageDuration()
 }
 
-func (s *shardState) getOutageDuration() time.Duration { return min(s.searchTime, s.getSilence()) }
+func (s *shardState) getOutageDuration() time.Duration {
+	return min(s.searchTime, max(s.getSilence(), s.client.commitTime-s.progressTime))
+}
+
+// recordOperationReply ignores a read beside open writes, because a leader that cannot commit may still answer it.
+func (s *shardState) recordOperationReply(isWrite bool, status wire.Status) {
+	now := s.client.loop.GetTime()
+	if isWrite || len(s.openAttempts) == 0 {
+		s.progressTime = now
+	}
+	if isWrite && status == wire.StatusOK {
+		s.client.commitTime = now
+	}
+}
 
 func (s *shardState) isDown() bool { return s.getOutageDuration() >= OutageTimeout }
 
