@@ -2,6 +2,7 @@ package tools
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -50,14 +51,22 @@ func (g *mockGateway) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutRespons
 	return &pb.PutResponse{Header: &pb.ResponseHeader{MemberId: uint64(caller.Addr.(*net.TCPAddr).Port)}}, nil
 }
 
-func startNginxWithMockGateway(t *testing.T, putDelay time.Duration, upstreamDirectives string, directives ...string) *clientv3.Client {
+func (*mockGateway) DeleteRange(context.Context, *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	return nil, errors.New(strings.Repeat("exceeds grpc_buffer_size ", 400))
+}
+
+func startMockGateway(t *testing.T, putDelay time.Duration) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	pb.RegisterKVServer(server, &mockGateway{putDelay: putDelay})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	target := proxyTarget{address: "gateways", upstreamBlock: fmt.Sprintf("upstream gateways { server %s; %s }", listener.Addr(), upstreamDirectives)}
+	return listener.Addr().String()
+}
+
+func startNginxWithMockGateway(t *testing.T, putDelay time.Duration, upstreamDirectives string, directives ...string) *clientv3.Client {
+	target := proxyTarget{address: "gateways", upstreamBlock: fmt.Sprintf("upstream gateways { server %s; %s }", startMockGateway(t, putDelay), upstreamDirectives)}
 	return startProxy(t, func(address string) []string { return buildNginxCommand(t, address, target, directives...) })
 }
 
@@ -82,6 +91,39 @@ func TestDocumentedNginxUpstreamReusesItsConnection(t *testing.T) {
 	}
 	// The bound lets nginx replace some connections. Without the directive, each put has its own.
 	require.Less(t, len(ports), putCount/2)
+}
+
+func TestDocumentedNginxServersStayInUseAfterAFailure(t *testing.T) {
+	server := fmt.Sprintf("server %s %s;", startMockGateway(t, 0), findDocumentedText(t, "`(max_fails=\\d+)`"))
+	target := proxyTarget{address: "gateways", upstreamBlock: "upstream gateways {" + server + server + "}"}
+	client := pb.NewKVClient(startProxy(t, func(address string) []string { return buildNginxCommand(t, address, target) }).ActiveConnection())
+	for range 2 {
+		_, err := client.DeleteRange(harness.NewContext(t), &pb.DeleteRangeRequest{})
+		require.ErrorContains(t, err, "502")
+	}
+	_, err := client.Put(harness.NewContext(t), &pb.PutRequest{})
+	require.NoError(t, err)
+}
+
+func TestDocumentedStreamLimitsAdmitACallBesideManyOpenOnes(t *testing.T) {
+	const openCallCount = 200
+	target := proxyTarget{address: startMockGateway(t, 0), globalDirective: findDocumentedText(t, "`(tune.h2.max-concurrent-streams \\d+)`")}
+	for name, client := range map[string]*clientv3.Client{
+		"HAProxy": startProxy(t, func(address string) []string {
+			return buildHAProxyCommand(t, address, target, defaultHAProxyBufferSize)
+		}),
+		"nginx": startProxy(t, func(address string) []string {
+			return buildNginxCommand(t, address, proxyTarget{address: target.address, globalDirective: findDocumentedText(t, "`(http2_max_concurrent_streams \\d+)`") + ";"})
+		}),
+	} {
+		ctx := harness.NewContext(t)
+		for range openCallCount {
+			_, err := client.ActiveConnection().NewStream(ctx, &grpc.StreamDesc{}, "/etcdserverpb.KV/Range")
+			require.NoError(t, err, name)
+		}
+		_, err := client.Put(ctx, proxiedKey, "value")
+		require.NoError(t, err, name)
+	}
 }
 
 func waitForLogText(t *testing.T, process *harness.Process, text string) {

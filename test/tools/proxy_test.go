@@ -39,6 +39,8 @@ type proxyTarget struct {
 	files   transport.TLSInfo
 	// upstreamBlock, unless empty, defines address as a group of servers for nginx.
 	upstreamBlock string
+	// globalDirective is a further line of HAProxy's global section, or of nginx's http block.
+	globalDirective string
 }
 
 func buildNginxCommand(t *testing.T, listenAddress string, target proxyTarget, directives ...string) []string {
@@ -61,7 +63,7 @@ http {
     client_max_body_size 0;
     location / { grpc_pass %s://%s; %s }
   }
-}`, target.upstreamBlock, listenAddress, scheme, target.address, tlsDirectives+strings.Join(directives, " ")))
+}`, target.globalDirective+target.upstreamBlock, listenAddress, scheme, target.address, tlsDirectives+strings.Join(directives, " ")))
 	return []string{harness.FindProgram(t, "nginx"), "-e", "stderr", "-p", t.TempDir(), "-c", configuration}
 }
 
@@ -80,6 +82,7 @@ global
   nbthread 2
   maxconn 256
   tune.bufsize %d
+  %s
 listen kshard
   mode http
   timeout connect 30s
@@ -88,7 +91,7 @@ listen kshard
   bind %s proto h2
   %s
   server gateway %s %s
-`, bufferSize, listenAddress, strings.Join(directives, "\n  "), target.address, serverOptions))
+`, bufferSize, target.globalDirective, listenAddress, strings.Join(directives, "\n  "), target.address, serverOptions))
 	return []string{harness.FindProgram(t, "haproxy"), "-db", "-f", configuration}
 }
 

@@ -308,11 +308,12 @@ func (c *connection) checkTimeouts() {
 	c.recentWrittenBytes = 0
 }
 
+// resetStalledStream sends a status first, because nginx takes a bare reset for a failure of the server.
 func (c *connection) resetStalledStream(stream *Stream) {
-	// Clients map CANCEL to Canceled and would resend a write; this code maps to ResourceExhausted.
-	code := http2.ErrCodeEnhanceYourCalm
+	err := errRequestStalled
 	if stream.hasRequest { // It may have taken effect, so its status must not be a refusal.
-		c.controlFrames, code = stream.appendHeadersFrame(c.controlFrames, encodeTrailers(errResponseDropped)), http2.ErrCodeNo
+		err = errResponseDropped
 	}
-	c.resetStream(stream, code)
+	c.controlFrames = stream.appendHeadersFrame(c.controlFrames, encodeTrailers(err))
+	c.resetStream(stream, http2.ErrCodeNo)
 }

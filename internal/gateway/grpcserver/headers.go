@@ -14,8 +14,8 @@ import (
 
 const (
 	contentType = "application/grpc"
-	// maxStatusMessageLength keeps percent-encoded trailers within one frame.
-	maxStatusMessageLength = 4096
+	// maxStatusMessageLength keeps percent-encoded trailers within nginx's default grpc_buffer_size of 4 KiB.
+	maxStatusMessageLength = 1200
 	// emptyTableUpdate is the HPACK instruction that sets the dynamic table's size to zero.
 	// Responses use no dynamic table, so their header blocks are constants.
 	emptyTableUpdate = 0x20

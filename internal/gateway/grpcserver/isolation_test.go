@@ -197,3 +197,9 @@ func TestStalledResponseIsAnUnknownOutcome(t *testing.T) {
 	client.startCall(1, "Echo", nil)
 	client.requireStatus(1, codes.Unavailable)
 }
+
+func TestStalledUploadGetsAStatus(t *testing.T) {
+	f := startFixture(t, Options{StallTimeout: 400 * time.Millisecond})
+	stream := f.openStream(f.ctx, t, f.newClient(t), "Echo")
+	require.EqualError(t, stream.RecvMsg(new([]byte)), errRequestStalled.Error())
+}

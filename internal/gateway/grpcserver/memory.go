@@ -45,6 +45,7 @@ const (
 var (
 	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
 	errPartialBytes   = status.Error(codes.ResourceExhausted, "too many bytes of incomplete requests are buffered: retry later")
+	errRequestStalled = status.Error(codes.ResourceExhausted, "the upload of the request has stalled: retry later")
 	// errResponseDropped is Unavailable, because the call may have taken effect.
 	errResponseDropped = status.Error(codes.Unavailable, "too many response bytes are queued: the response was dropped")
 )

@@ -200,3 +200,8 @@ func TestConnectionLimit(t *testing.T) {
 	_, err = f.invokeMethod(f.newClient(t), "Echo", nil)
 	assert.NoError(t, err)
 }
+
+func TestTrailersFitTheDefaultBufferOfNginx(t *testing.T) {
+	trailers := encodeTrailers(status.Error(codes.InvalidArgument, strings.Repeat("%", 1<<20)))
+	require.Less(t, len(responseHeaderBlock)+len(trailers), 4000)
+}

@@ -283,6 +283,7 @@ type clientWatch struct {
 	// position is the revision that the client would resume after.
 	position                  domain.Revision
 	headerRevision            domain.Revision
+	createdRevision           domain.Revision
 	eventCount, progressCount int
 	isCreated, isCanceled     bool
 	compactRevision           domain.Revision
@@ -329,7 +330,7 @@ func (c *client) checkResponse(response etcdwire.WatchResponse) {
 		w := c.creating[0]
 		c.creating = c.creating[1:]
 		w.ID, w.isCreated, w.isCanceled, w.cancelReason = response.WatchID, true, response.IsCanceled, response.CancelReason
-		if w.StartRevision == 0 {
+		if w.createdRevision = response.Header.Revision; w.StartRevision == 0 {
 			w.position = response.Header.Revision
 		}
 		c.watches = append(c.watches, w)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
@@ -322,4 +324,17 @@ func TestQueuedCreatesShareOneFreshSequencerRead(t *testing.T) {
 	m.RunFor(3 * settleTime)
 	require.Equal(t, revision, later.position)
 	require.Zero(t, later.eventCount)
+}
+
+func TestKnownIssueCreatedHeaderOfAResumedWatchPrecedesAWrite(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	revision := m.put(2)
+	resumed := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	m.RunFor(settleTime)
+	require.Equal(t, 1, resumed.eventCount)
+	var violation error
+	if resumed.createdRevision < revision {
+		violation = fmt.Errorf("the created header has revision %d, below the write at %d", resumed.createdRevision, revision)
+	}
+	knownissue.ExpectFailure(t, violation, "below the write")
 }
