@@ -272,6 +272,16 @@ def inject_fault(fault: str, targets: list[int], duration: float) -> None:
         actions = options.actions.split(",")
         CompoundFault(cluster, targets, log_action).run_actions(actions, duration, options.action_interval)
         restore_links()
+    elif fault == "client":  # The clients run on machine 0.
+        delay_ms, loss_percent = random.choice([(0, 100), (0, 100), (0, 30), (100, 5)])
+        for node in targets:
+            for source, target in random.sample([(0, node), (node, 0)], random.randint(1, 2)):
+                cluster.set_link(source, target, delay_ms, 0, loss_percent)
+        time.sleep(duration)
+        for node in targets:
+            cluster.set_link(0, node)
+            cluster.set_link(node, 0)
+        time.sleep(duration)  # TCP's retransmission timeout has grown to about that.
     elif fault == "unmount":
         start_without_volumes(targets, duration)
     elif fault == "resize":

@@ -17,6 +17,7 @@ from typing import Any
 
 IS_CONTROL = bool(os.environ.get("CONTROL"))
 PROGRAM = os.environ.get("PROGRAM", "kshard")
+MTU = int(os.environ.get("MTU", "30000"))
 ROLE_NAMES = {"c": "coordinator", "s": "storage", "g": "gateway"}
 EXT4_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_LOG_FLUSH = 0x8004587D, 2
 
@@ -69,7 +70,7 @@ class Cluster:
     def configure_device(self, node: int) -> None:
         for command in "link set lo up", f"addr add {get_host(node)}/24 dev tun{node}":
             run_shell(f"{self.prefixes[node]} ip {command}")
-        run_shell(f"{self.prefixes[node]} ip link set tun{node} mtu 30000 txqueuelen 10000 up")
+        run_shell(f"{self.prefixes[node]} ip link set tun{node} mtu {MTU} txqueuelen 10000 up")
 
     def create_machine(self, node: int) -> None:
         holder = subprocess.Popen(["unshare", "--net", "sleep", "3600"])
