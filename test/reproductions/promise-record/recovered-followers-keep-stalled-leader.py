@@ -5,7 +5,6 @@ In the control, only one follower has the earlier stalls.
 """
 
 import os
-import time
 
 from key_load import get_leader, start_load
 from routed_cluster import IS_CONTROL, run_shell, wait_until
