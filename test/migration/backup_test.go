@@ -29,20 +29,6 @@ func listShardsOfPods(t *testing.T, cluster *harness.Cluster) []uint64 {
 	return cluster.GetStatus(t).GetShardIDsOfKeys(keys...)
 }
 
-// pauseWhen stops a process as soon as isReached is true, and fails if the process exits first.
-func pauseWhen(t *testing.T, process *harness.Process, isReached func() bool) {
-	t.Helper()
-	// The process runs for a millisecond between checks, so it cannot pass a step unobserved.
-	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(time.Millisecond) {
-		process.SendSignal(t, syscall.SIGSTOP)
-		if isReached() {
-			return
-		}
-		require.True(t, time.Now().Before(deadline), "the process did not reach the step")
-		process.SendSignal(t, syscall.SIGCONT)
-	}
-}
-
 func TestBackupSurvivesWritesMovesAndFailures(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.ClusterOptions{GatewayCount: 2})
 	client, directory := harness.NewClient(t, cluster.Endpoints[1:]), t.TempDir()
@@ -50,15 +36,14 @@ func TestBackupSurvivesWritesMovesAndFailures(t *testing.T) {
 	createObjects(t, client, podCount)
 	stopWriter := startWriter(t, client)
 
-	process := startSubcommand(t, cluster.Endpoints, "backup", path)
-	pauseWhen(t, process, func() bool {
+	process := startPausedSubcommand(t, cluster.Endpoints, func() bool {
 		entries, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 			info, err := entry.Info()
 			return err == nil && info.Size() > 1<<20
 		})
-	})
+	}, "backup", path)
 	require.NoFileExists(t, path)
 	cluster.SplitPrefix(t, podPrefix, "ns-20", "ns-30")
 	status := cluster.GetStatus(t)
@@ -97,8 +82,7 @@ func TestCompactedBackupFailsAndKeepsPreviousFile(t *testing.T) {
 		require.NoError(t, err)
 		return len(entries)
 	}
-	process := startSubcommand(t, cluster.Endpoints, "backup", path)
-	pauseWhen(t, process, func() bool { return countFiles() == 2 })
+	process := startPausedSubcommand(t, cluster.Endpoints, func() bool { return countFiles() == 2 }, "backup", path)
 	_, err := client.Compact(harness.NewContext(t), putValue(t, client, "later", ""))
 	require.NoError(t, err)
 	process.SendSignal(t, syscall.SIGCONT)
@@ -188,13 +172,11 @@ func TestRefusedRestoreChangesNothingAndInterruptedOneIsRepeatable(t *testing.T)
 	}
 
 	startRestore := func() *harness.Process {
-		process := startSubcommand(t, cluster.Endpoints, "restore", path)
-		pauseWhen(t, process, func() bool {
+		return startPausedSubcommand(t, cluster.Endpoints, func() bool {
 			status, err := client.Status(harness.NewContext(t), cluster.Endpoints[0])
 			require.NoError(t, err)
 			return strings.Contains(fmt.Sprint(status.Errors), "a restore or an import")
-		})
-		return process
+		}, "restore", path)
 	}
 	startRestore().Kill()
 	requireFailure(t, cluster, "no consistent state", "backup", path)

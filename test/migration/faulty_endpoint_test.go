@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -122,5 +123,6 @@ func (e *faultyEndpoint) replayCalls(t *testing.T) (callCount int) {
 		_ = e.backend.Invoke(ctx, call.method, &call.request, new([]byte), grpc.ForceCodec(rawCodec{})) // A refusal is correct too.
 		cancel()
 	}
-	return len(e.calls)
+	// Another run of an admin command has no call at the index of a retry.
+	return len(slices.CompactFunc(slices.Clone(e.calls), func(a, b recordedCall) bool { return a.method == admin.FullMethod && bytes.Equal(a.request, b.request) }))
 }

@@ -1,12 +1,12 @@
 package migration
 
 import (
+	"bytes"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -29,13 +29,16 @@ func TestLoadIntoEtcdFailsIfAnotherClientWrites(t *testing.T) {
 	client, path := harness.NewClient(t, []string{endpoint}), filepath.Join(t.TempDir(), "test.backup")
 	createObjects(t, harness.NewClient(t, cluster.Endpoints), 1000)
 	cluster.RequireSubcommand(t, "backup", path)
-	// compact_rev_key is the first key of the file.
-	changes := client.Watch(harness.NewContext(t), "compact_rev_key", clientv3.WithRev(1))
-	command := startSubcommand(t, []string{endpoint}, "restore", path, "--to-etcd", "--allow-lower-revisions")
-	require.NotEmpty(t, (<-changes).Events)
-	command.PauseThreads(t)
-	putValue(t, client, "compact_rev_key", "other")
-	command.SendSignal(t, syscall.SIGCONT)
+	// The other client writes after the command has created the key, and before the command learns of that.
+	const key = "compact_rev_key"
+	ctx := harness.NewContext(t)
+	proxy := startFilteringProxy(t, harness.DialWithStaticWindows(t, endpoint), func(_ string, request []byte) []byte { return request }, func(method string, request []byte) (err error) {
+		if method == pb.KV_Txn_FullMethodName && bytes.Contains(request, []byte(key)) {
+			_, err = client.Put(ctx, key, "other")
+		}
+		return err
+	})
+	command := startSubcommand(t, []string{proxy}, "restore", path, "--to-etcd", "--allow-lower-revisions")
 	require.Equal(t, 1, command.WaitForExit(t))
 	require.Contains(t, command.ReadLog(t), "differ from the backup's")
 }

@@ -21,13 +21,11 @@ func readFile(t *testing.T, path string) []byte {
 // startPausedBackup returns a backup that has selected its revision and created its temporary file.
 func startPausedBackup(t *testing.T, endpoints []string, path string) *harness.Process {
 	t.Helper()
-	process := startSubcommand(t, endpoints, "backup", path)
-	pauseWhen(t, process, func() bool {
+	return startPausedSubcommand(t, endpoints, func() bool {
 		temporaryPaths, err := filepath.Glob(filepath.Join(filepath.Dir(path), ".*"))
 		require.NoError(t, err)
 		return len(temporaryPaths) > 0
-	})
-	return process
+	}, "backup", path)
 }
 
 func requireFailureAfterResume(t *testing.T, process *harness.Process, expected string) {
