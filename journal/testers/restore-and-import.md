@@ -67,7 +67,7 @@ A regression of 3fecbb2e. The entry of N491 foresees it by reasoning, but the RE
 | 7814010f | `check-import-history.py` | 6 imports under load, with faults into the cut-over. Objects and watch histories equal etcd's, also after moves and a restart. One went into v0.4.0, which was then upgraded. |
 | Restore | `check-interrupted-restores.py` | 97 rounds of interruptions, aborts, racing clients and power losses, 75 of them with both releases |
 | Restore | `check-restore-layouts.py` | 60,000 objects through six layouts: 1 to 5 replicas, 32 shards, 1,352 parts, absent nodes, drains and removals |
-| Upgrade | `check-tools-during-upgrade.py` | 3 runs of an upgrade, a return and an upgrade under load, one with pauses and kills. No violation, with 124 backups and 59 undos. 24 of the backups were restored and compared. |
+| Upgrade | `check-tools-during-upgrade.py` | 4 runs of an upgrade, a return and an upgrade under load, one with pauses and kills, and one from format version 3. No violation, with 160 backups and 75 undos. 32 of the backups were restored and compared. |
 | TTLs | `check-round-trip.py` | An undo, an upgrade, a restore, a return to etcd with a raised revision, and an import add 29 s, within the documented 20 to 40 s. |
 
 ## Leads
@@ -76,4 +76,4 @@ A regression of 3fecbb2e. The entry of N491 foresees it by reasoning, but the RE
 - The imported events of one revision can have another order than in etcd. The comparison above sorts them.
 - By reading: loading one backup into etcd twice reuses the first etcd's revisions.
 - By reading: an error of `Begin` lacks the advice to repeat or abort, although the cluster may already refuse clients.
-- Not run: kube-apiserver, TLS, format version 3, the automatic activation, and more than 60,000 objects.
+- Not run: kube-apiserver, TLS, the automatic activation, and more than 60,000 objects.

@@ -2,7 +2,7 @@
 """UP1, BK1, BK4, BK5 and UN1: runs backups and undos under kshard-bench, during an upgrade, a return and another upgrade.
 
 Arguments: SEED, and the layout, sample or combined. Some backups are then restored by either release, and compared.
-FAULTS=1 pauses and then kills each node instead of sending SIGTERM.
+FAULTS=1 pauses and then kills each node instead of sending SIGTERM. FORMAT=3 starts in that format version.
 """
 
 import datetime
@@ -82,6 +82,10 @@ def undo_deletions() -> None:
     print(f"{undo_count} undos")
 
 
+if os.environ.get("FORMAT") == "3":
+    cluster.start_program("kshard-v0.3.0", *roles)
+    cluster.wait_until_ready()
+    cluster.kill_nodes(*roles)
 cluster.start_program(OLD_PROGRAM, *roles)
 cluster.wait_until_ready()
 bench_flags = ["--objects=4000", "--value-size=500", f"--endpoints={cluster.endpoints}"]
@@ -106,6 +110,7 @@ with ThreadPoolExecutor() as executor:
                 cluster.start_program(program, node)
                 run_tool(program, "status", "--wait-until-safe=80s")
                 time.sleep(random.random() * 4)
+        print("format version", cluster.get_status()["format_version"])
         run_tool("kshard", "finish-upgrade")
         time.sleep(12)
     finally:
