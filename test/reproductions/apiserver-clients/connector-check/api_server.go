@@ -1,0 +1,1 @@
+../../kubernetes-clients/client-check/api_server.go

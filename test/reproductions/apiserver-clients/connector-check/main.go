@@ -1,0 +1,1 @@
+../../watch-fixes/watch-check/main.go

@@ -1,0 +1,1 @@
+../../kubernetes-clients/client-check/workload.go
