@@ -12,7 +12,7 @@ They were not run on etcd. The causes come from the code, the proxies' logs and 
 - **Cause:** each watch-list holds a RangeStream on its type's connection. nginx allows 128 streams on a connection and HAProxy 100, where a gateway allows 65,536.
 - **Remedy:** add `http2_max_concurrent_streams` and `tune.h2.max-concurrent-streams` to the settings.
 - **Script:** `watch-lists-exhaust-proxy-streams`, 80 s; 2 of 2 runs for each proxy, one of them with clients that did not read.
-  **Controls:** no failure with `PROXY=none`, or with `PROXY_SETTING='http2_max_concurrent_streams 10000;'`.
+  **Controls:** no failure with `PROXY=none`, or with either proxy's limit at 10,000 in `PROXY_SETTING`.
 
 ## N522: behind nginx, the documented rolling restart fails the calls of all clients
 
