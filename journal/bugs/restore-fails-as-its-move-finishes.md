@@ -9,4 +9,3 @@
   That also covers a range delete or a recovery that has just finished, at the cost of one more call.
 - **Rejected:** a distinct catalog error. Receipts store the error's kind, and coordinators of v0.4.0 would not return it.
 - **Test:** `TestIngestMayBeRetriedAfterAMoveThatStartsAndFinishesDuringItsBegin` (controller) fails with the first fix alone.
-- **Limit, by a reviewer's reading:** the refusal stays final if another command's move starts and finishes within that one call. The restore has then stored nothing, and can be repeated.

@@ -1,4 +1,4 @@
-// Package floorlog records the first revisions of the restores and catalog recoveries that a user has run on this machine.
+// Package floorlog records the first revisions of the restores, catalog recoveries and loads into etcd that a user has run on this machine.
 // Old data has no trace of later ones, and the clock orders them only while they are days apart.
 package floorlog
 

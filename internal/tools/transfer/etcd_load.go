@@ -10,7 +10,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
 // maxPutCount is the number of concurrent puts. Each object gets its own put and so its own revision.
@@ -18,7 +20,8 @@ const maxPutCount = 128
 
 // LoadFile puts the objects of file into an empty etcd, with new revisions. Unless
 // allowsLowerRevisions is set, etcd's revision must already be above every revision that clients of
-// the backup's cluster can have seen. It changes nothing before it has checked the whole file.
+// the backup's cluster or of its successors in floorlog can have seen.
+// It changes nothing before it has checked the whole file.
 func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bool, reporter Reporter) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -30,11 +33,19 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bo
 	if len(response.Kvs) > 0 {
 		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
 	}
-	if floor := file.Manifest.Ceiling + cluster.RevisionJump; e.revision < floor && !allowsLowerRevisions {
+	startTime := time.Now()
+	recordedFloor, err := floorlog.ReadFloor([]uint64{file.Manifest.ClusterID}, startTime)
+	if err != nil {
+		reporter.ReportMessage("warning: with --to-etcd, raise --bump-revision instead of --min-revision: %v", err)
+	}
+	isAboveFloor := e.revision >= max(file.Manifest.Ceiling+cluster.RevisionJump, recordedFloor)
+	if !isAboveFloor && !allowsLowerRevisions {
+		// recordedFloor grows with time. The jump keeps bumpRevision above it for six days.
+		bumpRevision := max(file.Manifest.Ceiling, recordedFloor) + cluster.RevisionJump
 		return Result{}, fmt.Errorf(`etcd is at revision %d, so resourceVersions would go backwards and running clients would miss changes. Recreate its members from an empty snapshot:
   etcdctl snapshot save empty.db
   etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...
-or pass --allow-lower-revisions if every kubelet and controller will be restarted`, e.revision, floor)
+or pass --allow-lower-revisions if every kubelet and controller will be restarted`, e.revision, bumpRevision)
 	}
 	result, err := file.Verify(ctx, reporter)
 	if err != nil {
@@ -55,6 +66,14 @@ or pass --allow-lower-revisions if every kubelet and controller will be restarte
 	}
 	if err != nil {
 		return result, fmt.Errorf("%w\netcd holds part of the backup; stop its other clients, recreate it and repeat the command", err)
+	}
+	// A later restore exceeds a lower revision without a record, and could not exceed one that CheckMinRevision refuses.
+	if isAboveFloor && cluster.CheckMinRevision(e.revision) == nil {
+		// Unrelated etcd clusters with the same peer URLs share an ID, so the record has zero instead.
+		record := floorlog.Record{ClusterIDs: []uint64{0, file.Manifest.ClusterID}, Floor: e.revision, Time: startTime, FormatVersion: codec.Version5}
+		if err := floorlog.AppendRecord(record); err != nil {
+			reporter.ReportMessage("warning: %v", err)
+		}
 	}
 	return result, nil
 }
