@@ -124,11 +124,18 @@ func TestRunDetectsFaultyStores(t *testing.T) {
 		faultCorruptValue: checker.RuleCorruptValue, faultFalseExpiry: checker.RuleFalseExpiry,
 	} {
 		t.Run(rule, func(t *testing.T) {
-			_, config := setUpStore(t, kind)
+			server, config := setUpStore(t, kind)
 			config.FullListType, config.EventTTL, config.WatchCount = dataset.Pods, time.Minute, 100
 			config.RestartAt, config.RestartDowntime = 100*time.Millisecond, 0
-			config.Duration = time.Second
-			report, err := Run(t.Context(), config)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			// A busy machine may send only a few of the requests of one second, none of which meets the fault.
+			startFault := config.OnStart
+			config.Duration, config.OnStart = time.Minute, func() {
+				startFault()
+				server.cancelAfterLoad(time.Second, int(config.WriteRate), cancel)
+			}
+			report, err := Run(ctx, config)
 			require.NoError(t, err)
 			require.ErrorIs(t, report.Verify(), ErrViolation)
 			assert.Contains(t, report.Check.ViolationCounts, rule)

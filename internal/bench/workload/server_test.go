@@ -53,6 +53,10 @@ type testServer struct {
 	keys                      []string
 	versions                  map[string][]*mvccpb.Event
 	log                       []*mvccpb.Event
+	// lossyKeys have lost a write, and lose all later ones, which would otherwise hide the loss from the read-back.
+	lossyKeys []string
+	// faultyTxnCount is the number of transactions since fault was set.
+	faultyTxnCount int
 }
 
 func startTestServer(t *testing.T) *testServer {
@@ -167,7 +171,8 @@ func (s *testServer) applyChange(key []byte, put *pb.PutRequest) {
 			event.Kv.CreateRevision = previous.CreateRevision
 		}
 	}
-	if s.injectsFault(faultLoseWrite) {
+	if slices.Contains(s.lossyKeys, string(key)) || s.injectsFault(faultLoseWrite) {
+		s.lossyKeys = append(s.lossyKeys, string(key))
 		return
 	}
 	if index, exists := slices.BinarySearch(s.keys, string(key)); !exists {
@@ -190,6 +195,17 @@ func (s *testServer) runLater(delay time.Duration, action func()) {
 	time.AfterFunc(delay, func() { s.runLocked(action) })
 }
 
+// cancelAfterLoad calls cancel once minDuration has passed and faultyTxnCount has reached minTxnCount.
+func (s *testServer) cancelAfterLoad(minDuration time.Duration, minTxnCount int, cancel func()) {
+	s.runLater(minDuration, func() {
+		if s.faultyTxnCount >= minTxnCount {
+			cancel()
+		} else {
+			s.cancelAfterLoad(10*time.Millisecond, minTxnCount, cancel)
+		}
+	})
+}
+
 func (s *testServer) applyTxn(request *pb.TxnRequest) *pb.TxnResponse {
 	compare := request.Compare[0]
 	pair := s.getPair(string(compare.Key), s.revision)
@@ -210,6 +226,9 @@ func (s *testServer) applyTxn(request *pb.TxnRequest) *pb.TxnResponse {
 func (s *testServer) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.fault != faultNone {
+		s.faultyTxnCount++
+	}
 	if !s.injectsFault(faultUnknownOutcomes) {
 		return s.applyTxn(request), nil
 	}
