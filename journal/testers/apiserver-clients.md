@@ -1,7 +1,7 @@
 # Finds of a model tester of apiserver-clients
 
 Tested at f1a2bdc. The scripts are in `test/reproductions/apiserver-clients/`, and paths are under `internal/gateway/`.
-No lost write, lost event or wrong list was found. N521 to N523 need a gRPC proxy, which had every setting of `docs/api-servers.md#proxies`.
+No lost write, lost event or wrong list was found. N521 to N523 and N526 need a gRPC proxy, which had every setting of `docs/api-servers.md#proxies`.
 They were not run on etcd. The causes come from the code, the proxies' logs and the controls; no patched build has confirmed them.
 
 ## N521: behind a gRPC proxy, 150 concurrent watch-lists stop the other requests for their type
@@ -46,6 +46,26 @@ They were not run on etcd. The causes come from the code, the proxies' logs and 
 - **Remedy:** raise that revision with each reply, and document that the header can trail the writes of other gateways.
 - **Script:** `created-header-precedes-write`, 5 s, 2 of 2 runs. **Controls:** 0 of 100 without a start revision, and on etcd (`USE_ETCD=1`).
 
+## N525: a gateway can miss the outage of a shard that has only lists waiting, and holds them all
+
+- **Severity:** outage (F33's kind). **Promise:** P5, and `docs/failures.md#the-model`: after 8 s without a leader, a gateway holds only eight lists.
+- **Trigger:** no proxy. Two of a shard's three nodes are killed, and 150 callers list a namespace there. The survivor answers their gets, and no write goes to that shard.
+- **Result:** 147 to 150 lists wait in each sample until the run ends after 30 s, where the other runs fall to 16 on two gateways.
+  By reading, they would occupy kube-apiserver's seats; that was not run. Behind nginx, it probably explains the long stalls of N526.
+- **Cause**, by reading, if the survivor is the former leader: it refuses scans with `StatusBusy`, and `observeResult` (`internal/net/shardclient/leader.go`) forgets a leader only at `StatusNotLeader`.
+  Each refusal thus counts as contact with the leader, and `getOutageDuration` stays near zero. The runs did not record the leader.
+- **Remedy:** count no reply as contact whose header does not name its sender as the leader.
+- **Script:** `dead-shard-holds-all-lists`, 35 s, 3 of 10 runs. **Control** (no kill): no list waits.
+
+## N526: behind a gRPC proxy, a shard without a majority stalls the calls for a healthy shard
+
+- **Severity:** outage. **Promise:** P5, LV7, AP12.
+- **Trigger:** that of N525, with puts for another namespace of the type on the same clientv3 connection.
+- **Result:** the puts wait 8 s: 2 of 2 runs behind HAProxy in `mode http`, and 1 of 6 behind nginx. In three other runs behind nginx, 71 to 230 puts timed out after 15 s.
+  The remaining two passed; in the one that recorded them, the survivor answered the lists.
+- **Cause:** the waiting lists take all of the connection's streams, as in N521.
+- **Script:** `dead-shard-exhausts-proxy-streams`, 50 to 65 s. **Controls:** no stall without a proxy (four runs), without the kill, or with nginx's limit at 10,000 (one run each).
+
 ## Tried without a find
 
 Each ran once unless stated.
@@ -62,6 +82,5 @@ Each ran once unless stated.
 - `check-concurrent-watch-lists`: in 2 of 4 runs with its defaults, 4 and 10 of 150 watch-lists failed with `Internal: unexpected EOF`, although their clients read at full speed from a saturated API server.
   The probable cause is `isClientStalled` (`account.go`), because gRPC renews a large window only after a quarter of it has been read. The failing runs did not record `kshard_lists_aborted_total`.
   Seven runs with other settings passed, as did one on etcd.
-- By reading: requests that wait for a shard without a leader can take a proxy's streams too, and then stall the healthy namespaces of their type (P5). That would last 8 s, or longer with many gateways.
-- By reading: errors for an unreachable shard also quote the key, so a get of a long name through kube-apiserver can cause N523.
+- By reading: errors for an unreachable shard also quote the key, so a get of a long name through kube-apiserver can cause N523. One run with clientv3 did not show it.
 - kube-apiserver 1.37 sends most lists as RangeStream, which clientv3 does not repeat. A failure of a gateway therefore fails lists that 1.34 would repeat.

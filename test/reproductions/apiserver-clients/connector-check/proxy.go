@@ -43,6 +43,7 @@ listen kshard
 
 // startProxy starts PROXY, which is nginx, haproxy, haproxy-tcp or none, in front of gateways 4 and 5, and returns the
 // endpoints for clients. PROXY_SETTING is a further line of its configuration, and SERVER_SETTING a parameter of nginx's servers.
+// With haproxy, the nodes from 9 on are further gateways.
 func (c *cluster) startProxy() []string {
 	path, setting := c.getPath("proxy.conf"), os.Getenv("PROXY_SETTING")
 	program, arguments := "haproxy", []string{"-db", "-f", path}
@@ -50,6 +51,9 @@ func (c *cluster) startProxy() []string {
 	switch os.Getenv("PROXY") {
 	case "haproxy":
 		text = fmt.Sprintf(haproxyConfiguration, "http", "proto h2", proxyAddress, setting)
+		for id := 9; id <= len(c.options); id++ {
+			text += fmt.Sprintf("  server gateway-%d %s proto h2 check port %d check-proto h1 on-marked-down shutdown-sessions\n", id, getEndpoint(id), 7200+id)
+		}
 	case "haproxy-tcp":
 		text = fmt.Sprintf(haproxyConfiguration, "tcp", "", proxyAddress, setting)
 	case "nginx":
