@@ -3,7 +3,7 @@
 Paths are under `internal/`. Scripts are in `test/reproductions/promise-record/`, whose harness they share, and take 1 to 3 minutes.
 Causes come from reading the code and the logs. A stalled disk is a frozen ext4 file system. Each control exits 0.
 
-At 1f664b2, after their fixes, the four scripts of N511 to N513 passed once each. N514 to N517 were not run again.
+At 1f664b2, after their fixes, the four scripts of N511 to N513 passed once each. At 2afb41f, N514 to N517 still failed.
 
 ## N511 (outage): a gateway whose links drop jumbo frames stays ready, and its lists and resumed watches stall
 
@@ -37,10 +37,10 @@ At 1f664b2, after their fixes, the four scripts of N511 to N513 passed once each
 
 | | Trigger, besides the leader's stall | Time without a write | Script |
 |---|---|---|---|
-| N514 | The two other nodes of the leader's second shard stall too | 52 s, 2 of 2. Status names neither this shard nor a slow disk. | `stalled-shard-hides-stalled-leader.py` |
-| N515 | One follower of five replicas stalls too, and all clients wait | 7 to 19 s; 3 of 7 runs exceed 10 s | `stalled-minority-keeps-leadership.py` |
-| N516 | The drains of both followers are unfinished | 50 s, 2 of 2 | `draining-followers-keep-stalled-leader.py` |
-| N517 | Each follower has had three stalls of 5 s. No stalls overlap, and status is safe. | 50 s, 2 of 2. With three nodes that have all roles, 12 s (once). | `recovered-followers-keep-stalled-leader.py` |
+| N514 | The two other nodes of the leader's second shard stall too | 52 s, 3 of 3. Status names neither this shard nor a slow disk. | `stalled-shard-hides-stalled-leader.py` |
+| N515 | One follower of five replicas stalls too, and all clients wait | 7 to 49 s; 4 of 8 runs exceed 10 s | `stalled-minority-keeps-leadership.py` |
+| N516 | The drains of both followers are unfinished | 50 s, 3 of 3 | `draining-followers-keep-stalled-leader.py` |
+| N517 | Each follower has had three stalls of 5 s. No stalls overlap, and status is safe. | 50 s, 3 of 3. With three nodes that have all roles, 12 s (once). | `recovered-followers-keep-stalled-leader.py` |
 
 Only the controller removes such a leader: `latencyComparer.recordReport` (`raftgroup/latency_comparer.go`) ignores the leader's own disk.
 
