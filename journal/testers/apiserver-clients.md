@@ -49,22 +49,23 @@ They were not run on etcd. The causes come from the code, the proxies' logs and 
 ## N525: a gateway can miss the outage of a shard that has only lists waiting, and holds them all
 
 - **Severity:** outage (F33's kind). **Promise:** P5, and `docs/failures.md#the-model`: after 8 s without a leader, a gateway holds only eight lists.
-- **Trigger:** no proxy. Two of a shard's three nodes are killed, and 150 callers list a namespace there. The survivor answers their gets, and no write goes to that shard.
-- **Result:** 147 to 150 lists wait in each sample until the run ends after 30 s, where the other runs fall to 16 on two gateways.
+- **Trigger:** no proxy. Both followers of a shard are killed, and a third gateway sends it one put. 150 callers list that namespace through two gateways that write nothing there.
+- **Result:** 137 to 150 lists wait in each sample until the run ends after 30 s, where the other runs fall to 16 on two gateways.
   By reading, they would occupy kube-apiserver's seats; that was not run. Behind nginx, it probably explains the long stalls of N526.
-- **Cause**, by reading, if the survivor is the former leader: it refuses scans with `StatusBusy`, and `observeResult` (`internal/net/shardclient/leader.go`) forgets a leader only at `StatusNotLeader`.
-  Each refusal thus counts as contact with the leader, and `getOutageDuration` stays near zero. The runs did not record the leader.
+- **Cause**, by reading: the former leader refuses scans with `StatusBusy`, and `observeResult` (`internal/net/shardclient/leader.go`) forgets a leader only at `StatusNotLeader`.
+  Each refusal thus counts as contact with the leader, and `getOutageDuration` stays near zero. Why some runs escape was not determined.
 - **Remedy:** count no reply as contact whose header does not name its sender as the leader.
-- **Script:** `dead-shard-holds-all-lists`, 35 s, 3 of 10 runs. **Control** (no kill): no list waits.
+- **Script:** `dead-shard-holds-all-lists`, 35 s, 2 of 4 runs. An earlier version, which killed two fixed nodes and sent no put, showed it in 3 of 10.
+  **Controls:** 0 of 3 if a follower survives (`KILL_LEADER=1`), and no list waits without the kill.
 
 ## N526: behind a gRPC proxy, a shard without a majority stalls the calls for a healthy shard
 
 - **Severity:** outage. **Promise:** P5, LV7, AP12.
-- **Trigger:** that of N525, with puts for another namespace of the type on the same clientv3 connection.
+- **Trigger:** that of N525's earlier version, with puts for another namespace of the type on the same clientv3 connection.
 - **Result:** the puts wait 8 s: 2 of 2 runs behind HAProxy in `mode http`, and 1 of 6 behind nginx. In three other runs behind nginx, 71 to 230 puts timed out after 15 s.
   The remaining two passed; in the one that recorded them, the survivor answered the lists.
 - **Cause:** the waiting lists take all of the connection's streams, as in N521.
-- **Script:** `dead-shard-exhausts-proxy-streams`, 50 to 65 s. **Controls:** no stall without a proxy (four runs), without the kill, or with nginx's limit at 10,000 (one run each).
+- **Script:** `dead-shard-exhausts-proxy-streams`, 50 to 65 s. It now has N525's trigger. **Controls:** no stall without a proxy (four runs), without the kill, or with nginx's limit at 10,000 (one run each).
 
 ## Tried without a find
 

@@ -12,6 +12,26 @@ import (
 
 func init() { scenarios["shard-outage"] = checkShardOutage }
 
+// killMajority kills the followers of a shard on nodes 6 to 8. With KILL_LEADER=1, a follower survives instead.
+func (c *cluster) killMajority(shardID int) {
+	var leaderID int
+	if !waitUntil(10*time.Second, func() bool {
+		for _, shard := range c.readStatus().Shards {
+			if shard.ID == shardID {
+				leaderID = shard.Leader
+			}
+		}
+		return leaderID != 0
+	}) {
+		failSetup("shard %d has no leader", shardID)
+	}
+	for id := 6; id <= 8; id++ {
+		if id != 6+(leaderID+getParameter("KILL_LEADER", 0))%3 {
+			c.nodes[id].killAndWait()
+		}
+	}
+}
+
 // checkShardOutage puts a key of a healthy shard, while CALLER_COUNT callers get and list a namespace whose shard is down.
 // They share its connection unless SEPARATE_CLIENT is 1.
 func checkShardOutage() {
@@ -33,8 +53,11 @@ func checkShardOutage() {
 		client = newClient(endpoints...)
 	}
 	if time.Sleep(time.Second); !isControl {
-		c.nodes[6].killAndWait()
-		c.nodes[7].killAndWait()
+		c.killMajority(3)
+		// An uncommitted write keeps the survivor from answering lists.
+		go func() {
+			_, _ = newClient(getEndpoint(c.gatewayID)).Put(context.Background(), deadPrefix+"written", "value")
+		}()
 	}
 	var outcomes outcomeCounts
 	var openCounts [2]atomic.Int64
@@ -44,7 +67,8 @@ func checkShardOutage() {
 			key, options = deadPrefix, append(options, clientv3.WithPrefix())
 		}
 		go func() {
-			for range time.Tick(time.Second) {
+			time.Sleep(100 * time.Millisecond)
+			for ticks := time.Tick(time.Second); ; <-ticks {
 				openCounts[caller%2].Add(1)
 				ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 				callTime := time.Now()
