@@ -126,6 +126,7 @@ func (g *Group) tick() {
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
 		g.latencies.transferToFasterFollower()
+		g.latencies.transferIfDiskIsStalled(diskStallAge)
 		g.transferIfOutOfSpace()
 		if !g.isLeader && g.applier.cannotApply() { // The controller moves only a leadership that has begun.
 			g.transferrer.transferLeadership(0)

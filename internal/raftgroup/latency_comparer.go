@@ -21,6 +21,9 @@ const (
 	unknownLatency = time.Second
 	// A disk counts as stalled from one write of stalledDiskLatency until the end of its penalty.
 	stalledDiskLatency = time.Second
+	// A leader transfers once one log write has lasted maxLeaderStallAge. The controller, which also returns the
+	// leadership after a recovery, usually acts before that.
+	maxLeaderStallAge = 4500 * time.Millisecond
 	// A follower ignores a leader that has been far slower, and at least minDistantLatency away, for ignoreDelay. It does so
 	// for ignoreDuration, and then follows for as long, so that a leader which has kept its majority can transfer to it.
 	minDistantLatency = 600 * time.Millisecond
@@ -75,6 +78,12 @@ func (c *latencyComparer) recordReport(follower *peer, latency time.Duration) {
 	} else if follower.fasterTerm != c.core.GetTerm() {
 		follower.fasterTerm, follower.fasterTime = c.core.GetTerm(), c.loop.GetTime()
 	}
+	// A follower whose disk has recovered reports exactly stalledDiskLatency until its penalty ends.
+	if latency == 0 || latency > stalledDiskLatency {
+		follower.healthyTerm = 0
+	} else if follower.healthyTerm != c.core.GetTerm() {
+		follower.healthyTerm, follower.healthyTime = c.core.GetTerm(), c.loop.GetTime()
+	}
 }
 
 func (c *latencyComparer) transferToFasterFollower() {
@@ -92,6 +101,25 @@ func (c *latencyComparer) transferToFasterFollower() {
 		c.peers.getPeer(successor).fasterTime = c.loop.GetTime() + transferRetryDelay
 		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor.GetNode(),
 			"quorum_latency", c.quorumLatency, "new_quorum_latency", minLatency)
+	}
+}
+
+// transferIfDiskIsStalled replaces a stalled leader that the controller has kept, which judges nodes rather than groups and
+// selects no draining successor. A vote needs a log write, so the healthy followers must be a quorum by themselves.
+func (c *latencyComparer) transferIfDiskIsStalled(diskStallAge time.Duration) {
+	isHealthyFollower := func(id domain.ReplicaID) bool {
+		follower := c.peers.getPeer(id)
+		return c.peers.isPeerActive(id) && follower.healthyTerm == c.core.GetTerm() && c.loop.GetTime()-follower.healthyTime >= maxLeaderStallAge
+	}
+	if diskStallAge < maxLeaderStallAge || c.core.raft.BasicStatus().LeadTransferee != 0 || !c.core.applied.hasQuorum(isHealthyFollower) {
+		return
+	}
+	for _, voter := range c.core.applied.Voters {
+		if follower := c.peers.getPeer(voter); isHealthyFollower(voter) && c.loop.GetTime() >= follower.transferRetryTime && c.transferLeadership(voter.GetNode()) {
+			follower.transferRetryTime = c.loop.GetTime() + transferRetryDelay
+			c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", c.core.Shard, "new_leader", voter.GetNode(), "disk_latency", diskStallAge)
+			return
+		}
 	}
 }
 

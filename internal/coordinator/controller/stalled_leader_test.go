@@ -1,0 +1,86 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// requireLeaderReplacement stalls the disks of stalledNodes, which include the leader of podKey, and writes podKey
+// and otherKeys. The shard of podKey must recover with one election.
+func (c *testCluster) requireLeaderReplacement(stalledNodes []domain.NodeID, otherKeys ...string) {
+	c.RunFor(3 * time.Second)
+	shard := c.getStatus().Shards[c.findOwner(podKey)-1]
+	require.Contains(c.t, stalledNodes, shard.Leader)
+	healthyNodes := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return slices.Contains(stalledNodes, id) })
+	group := c.nodes[healthyNodes[0]].Host.FindGroup(shard.ID)
+	term, startTime := group.GetTerm(), c.GetTime()
+	for _, id := range stalledNodes {
+		c.processes[id].WorkStallRate = 1
+		defer func() { c.processes[id].WorkStallRate = 0; c.processes[id].ResumeWork() }()
+	}
+	for _, key := range otherKeys {
+		c.processes[gatewayID].Run(func() {
+			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
+		})
+	}
+	for c.GetTime() < startTime+time.Second {
+		c.putKey(podKey, 1)
+	}
+	require.Less(c.t, c.GetTime()-startTime, 6*time.Second)
+	for range 30 {
+		c.RunFor(time.Second)
+		c.putKey(podKey, 1)
+	}
+	require.Equal(c.t, term+1, group.GetTerm())
+}
+
+// listOtherStorageNodes returns the followers of shard 1, and the storage nodes without a replica of it.
+func (c *testCluster) listOtherStorageNodes() (followers, spares []domain.NodeID) {
+	shard := c.getStatus().Shards[0]
+	for _, configured := range c.options.Nodes[firstStorageID-1:] {
+		if !slices.Contains(shard.Replicas, configured.ID) {
+			spares = append(spares, configured.ID)
+		} else if configured.ID != shard.Leader {
+			followers = append(followers, configured.ID)
+		}
+	}
+	return followers, spares
+}
+
+func TestStalledLeaderIsReplacedBesideAStalledShard(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.options.Settings.IsBalancerEnabled = false
+	c.startAllNodes()
+	_, nodes := c.listOtherStorageNodes()
+	nodes = append(nodes, c.getStatus().Shards[0].Leader)
+	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{Nodes: nodes}))
+	c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: "events"}, To: 2}))
+	c.requireLeaderReplacement(nodes, "/registry/events/default/a")
+}
+
+func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.options.Settings.ReplicaCount = 5
+	c.startAllNodes()
+	followers, _ := c.listOtherStorageNodes()
+	c.requireLeaderReplacement([]domain.NodeID{c.getStatus().Shards[0].Leader, followers[0]})
+}
+
+func TestStalledLeaderIsReplacedByADrainingFollower(t *testing.T) {
+	c := startCluster(t, 1, 5)
+	followers, spares := c.listOtherStorageNodes()
+	for _, id := range spares {
+		c.stopNode(id)
+	}
+	for _, id := range followers {
+		c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: id})
+	}
+	c.requireLeaderReplacement([]domain.NodeID{c.getStatus().Shards[0].Leader})
+}
