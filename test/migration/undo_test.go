@@ -92,6 +92,8 @@ func TestUndoFailsWhileADeletionIsUnfinished(t *testing.T) {
 
 // waitForDatedState returns a value of `kshard backup --time` that selects at least revision.
 func waitForDatedState(t *testing.T, cluster *harness.Cluster, revision int64) (pastTime string) {
+	// With this setting, the catalog replicates every sample. By default, an election discards all but one in 10 s.
+	cluster.RequireSubcommand(t, "settings", "--min-retention=1s")
 	path := filepath.Join(t.TempDir(), "probe.backup")
 	harness.WaitUntil(t, "the catalog has dated the revision", func() error {
 		pastTime = time.Now().Format(time.RFC3339Nano)
