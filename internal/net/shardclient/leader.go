@@ -74,8 +74,18 @@ func (s *shardState) closeAttempt(attempt uint64) {
 	}
 }
 
-// observeResult learns from the result of a call to node, and returns its reply or nil.
+// observeResult learns from the result of a call that needs node to be the leader, and returns its reply or nil.
 func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err error) wire.ShardReply {
+	reply := s.observeReplicaResult(node, message, err)
+	if reply != nil && node == s.leader {
+		// A leader that returns from a long silence has had no time to answer the operations.
+		s.recordContact(s.operations.Len() == 0 || s.getSilence() >= OutageTimeout/4)
+	}
+	return reply
+}
+
+// observeReplicaResult is observeResult for a call that a former leader answers too, so its reply is no contact.
+func (s *shardState) observeReplicaResult(node domain.NodeID, message wire.Message, err error) wire.ShardReply {
 	reply, isReply := message.(wire.ShardReply)
 	if !isReply {
 		if node == s.leader && err == eventloop.ErrDisconnected { //nolint:errorlint // never wrapped
@@ -98,10 +108,6 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 		s.client.wakes.Broadcast()
 	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
 		s.forgetLeader()
-	}
-	if node == s.leader {
-		// A leader that returns from a long silence has had no time to answer the operations.
-		s.recordContact(s.operations.Len() == 0 || s.getSilence() >= OutageTimeout/4)
 	}
 	return reply
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -104,4 +106,32 @@ func TestFewOperationsWaitForALeaderThatCannotCommit(t *testing.T) {
 	startWrites()
 	writeToOtherShard(time.Second)
 	require.Equal(t, map[wire.Status]int{wire.StatusOK: MaxOutageWaiters + writeCount}, statusCounts)
+}
+
+func TestScanRepliesOfAFormerLeaderHideNoOutage(t *testing.T) {
+	const formerLeader domain.NodeID = 4
+	w := startWrite(t, wire.StatusOK)
+	w.RunFor(time.Second)
+	loop, header := w.StartNode(formerLeader).Loop, wire.Header{Status: wire.StatusNotLeader, Leader: formerLeader, Term: 1}
+	eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
+		loop.Reply(caller, &wire.Refusal{Header: header})
+	})
+	eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ScanRequest) {
+		loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
+	})
+	state, span := *w.view.GetState(), keyspace.NewPrefixSpan("other")
+	state.Version, state.Routing = state.Version+1, state.Routing.Assign(span, 3)
+	state.Shards = append(state.Shards, cluster.Shard{ID: 3, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(3, formerLeader)}}})
+	w.gateway.Run(func() {
+		w.view.Publish(&state)
+		for range 100 {
+			w.gateway.Loop.StartTask(func(task *eventloop.Task) { w.client.Scan(task, wire.ScanRequest{Span: span}) })
+		}
+	})
+	w.RunFor(OutageTimeout + time.Second)
+	require.Equal(t, formerLeader, w.client.GetKnownLeader(3))
+	require.Less(t, w.client.GetOutageDuration(3), time.Second)
+	header.Leader = 0
+	w.RunFor(OutageTimeout + time.Second)
+	require.GreaterOrEqual(t, w.client.GetOutageDuration(3), OutageTimeout)
 }

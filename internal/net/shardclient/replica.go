@@ -238,7 +238,7 @@ func (s *shardState) sendAttempt(scan *scanAttempts, call *bulkCall, node domain
 		lateReplyTimeout = 0
 	}
 	loop.CallWithLateReply(node, scan.request, 2*(retry.GetWorkTimeout()+path.RoundTrip), lateReplyTimeout, func(message wire.Message, err error) {
-		reply := s.observeResult(node, message, err)
+		reply := s.observeReplicaResult(node, message, err)
 		scan.recordReply(reply, span)
 		finish(reply, err)
 		if isLastResult || !errors.Is(err, eventloop.ErrTimeout) {
