@@ -31,8 +31,9 @@ test:
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
+# The results are never cached, because the coverage test builds its own binary.
 simulate:
-	go test -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
+	go test -count=1 -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
 
 # Prints the part of each package's statements that the simulation's seeds execute.
 simulation-coverage:

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +10,27 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
+
+// stallDisks stalls the disks of nodes, and starts a write of each key.
+func (c *testCluster) stallDisks(nodes []domain.NodeID, keys ...string) (resumeDisks func()) {
+	for _, id := range nodes {
+		c.processes[id].WorkStallRate = 1
+	}
+	for _, key := range keys {
+		c.processes[gatewayID].Run(func() {
+			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
+		})
+	}
+	return func() {
+		for _, id := range nodes {
+			c.processes[id].WorkStallRate = 0
+			c.processes[id].ResumeWork()
+		}
+	}
+}
 
 // requireLeaderReplacement stalls the disks of stalledNodes, which include the leader of podKey, and writes podKey
 // and otherKeys. The shard of podKey must recover with one election.
@@ -21,15 +41,7 @@ func (c *testCluster) requireLeaderReplacement(stalledNodes []domain.NodeID, oth
 	healthyNodes := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return slices.Contains(stalledNodes, id) })
 	group := c.nodes[healthyNodes[0]].Host.FindGroup(shard.ID)
 	term, startTime := group.GetTerm(), c.GetTime()
-	for _, id := range stalledNodes {
-		c.processes[id].WorkStallRate = 1
-		defer func() { c.processes[id].WorkStallRate = 0; c.processes[id].ResumeWork() }()
-	}
-	for _, key := range otherKeys {
-		c.processes[gatewayID].Run(func() {
-			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
-		})
-	}
+	defer c.stallDisks(stalledNodes, otherKeys...)()
 	for c.GetTime() < startTime+time.Second {
 		c.putKey(podKey, 1)
 	}
@@ -54,7 +66,8 @@ func (c *testCluster) listOtherStorageNodes() (followers, spares []domain.NodeID
 	return followers, spares
 }
 
-func TestStalledLeaderIsReplacedBesideAStalledShard(t *testing.T) {
+// startOverlappingShards returns the nodes of shard 2, which has the events and shares only the leader of shard 1.
+func startOverlappingShards(t *testing.T) (*testCluster, []domain.NodeID) {
 	c := newCluster(t, 1, 5)
 	c.options.Settings.IsBalancerEnabled = false
 	c.startAllNodes()
@@ -62,7 +75,24 @@ func TestStalledLeaderIsReplacedBesideAStalledShard(t *testing.T) {
 	nodes = append(nodes, c.getStatus().Shards[0].Leader)
 	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{Nodes: nodes}))
 	c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: "events"}, To: 2}))
+	return c, nodes
+}
+
+func TestStalledLeaderIsReplacedBesideAStalledShard(t *testing.T) {
+	c, nodes := startOverlappingShards(t)
 	c.requireLeaderReplacement(nodes, "/registry/events/default/a")
+}
+
+func TestKnownIssueStalledShardHidesASlowDisk(t *testing.T) {
+	c, nodes := startOverlappingShards(t)
+	c.RunFor(3 * time.Second)
+	defer c.stallDisks(nodes, podKey, "/registry/events/default/a")()
+	c.RunFor(20 * time.Second)
+	var violation error
+	if c.findProblem("has a slow disk") == nil {
+		violation = errors.New("status names no slow disk")
+	}
+	knownissue.ExpectFailure(t, violation, "no slow disk")
 }
 
 func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {
