@@ -3,6 +3,7 @@
 
 Each of 900 service accounts creates an Event every 10 s, unless its previous request is open. Another account reads
 and patches a ConfigMap. The control kills the two followers instead. With KILL_ONE=1, one is killed and one stalls.
+READ_ONLY=1 omits the patches.
 """
 
 import collections
@@ -72,7 +73,8 @@ def create_event(index: int) -> None:
 
 
 def send_probe(index: int) -> None:
-    method, body = ("PATCH", {"data": {"index": str(index)}}) if index % 2 else ("GET", None)
+    is_write = index % 2 and not os.environ.get("READ_ONLY")
+    method, body = ("PATCH", {"data": {"index": str(index)}}) if is_write else ("GET", None)
     start_time = time.time()
     status = send_request(ACCOUNT_COUNT, method, f"{NAMESPACE_PATH}/configmaps/probe", body, PROBE_TIMEOUT_SECONDS)
     probes.append((start_time, time.time() - start_time, status))

@@ -1,0 +1,1 @@
+../promise-record/gateway_stall.py

@@ -1,0 +1,1 @@
+../promise-record/jumbo_cluster.py
