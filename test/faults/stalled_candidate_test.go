@@ -5,6 +5,7 @@ package faults
 import (
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,8 +43,11 @@ func TestCandidateWithAStalledDiskRequestsNoVote(t *testing.T) {
 	require.Equal(t, term, parseLastTerm(t, leaderProcess.ReadLog(t)), "the leader has received a term that was not durable")
 
 	time.Sleep(time.Second) // The deferred requests find no voter.
+	const leadershipText = "shard=1 is_leader=true"
+	leadershipCount := strings.Count(candidate.process.ReadLog(t), leadershipText)
 	lagging.startProcess()
 	require.Equal(t, candidate, a.waitForLeader(1, leader))
+	candidate.waitForLog(leadershipText, leadershipCount+1) // The status can name a leader before its log does.
 	require.Greater(t, parseLastTerm(t, candidate.process.ReadLog(t)), term+1, "the follower has not campaigned during the stall")
 	leader.startProcess()
 	a.requireMarkers()
