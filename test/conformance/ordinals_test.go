@@ -23,7 +23,7 @@ const maxFutureAttempts = 5
 //
 // The translation hides only the size of the gaps:
 //   - a write must get a revision above every revision reported before;
-//   - a header must not be below any revision reported before;
+//   - a header must not be below any revision reported before its request was sent;
 //   - a key's revisions must equal those acknowledged for a write;
 //   - an ordinal that is k past the last write is sent as the current revision plus k.
 type ordinalAdaptor struct {
@@ -56,7 +56,7 @@ func (a *ordinalAdaptor) interceptCall(ctx context.Context, method string, reque
 			return err
 		}
 		isFutureRead := a.isFutureRead(request)
-		a.translateResponse(response)
+		a.translateResponse(response, a.highestRevision)
 		if !isFutureRead || attempt == maxFutureAttempts {
 			return nil
 		}
@@ -110,26 +110,26 @@ func (a *ordinalAdaptor) getRevision(ordinal int64) int64 {
 	}
 }
 
-// translateResponse replaces the revisions in response with ordinals.
-func (a *ordinalAdaptor) translateResponse(response any) {
+// translateResponse replaces the revisions in response with ordinals. minRevision is highestRevision as of its request.
+func (a *ordinalAdaptor) translateResponse(response any, minRevision int64) {
 	switch message := response.(type) {
 	case *pb.RangeStreamResponse:
-		a.translateResponse(message.GetRangeResponse())
+		a.translateResponse(message.GetRangeResponse(), minRevision)
 	case *pb.RangeResponse:
-		a.translateHeader(message.GetHeader(), false)
+		a.translateHeader(message.GetHeader(), minRevision, false)
 		a.translateKeys(message)
 	case *pb.PutResponse:
-		a.translateHeader(message.Header, true)
+		a.translateHeader(message.Header, minRevision, true)
 	case *pb.TxnResponse:
 		// The success branch of every transaction of the storage layer is a write.
-		a.translateHeader(message.Header, message.Succeeded)
+		a.translateHeader(message.Header, minRevision, message.Succeeded)
 		for _, operation := range message.Responses {
 			a.translateKeys(operation.GetResponseRange())
 		}
 	}
 }
 
-func (a *ordinalAdaptor) translateHeader(header *pb.ResponseHeader, isWrite bool) {
+func (a *ordinalAdaptor) translateHeader(header *pb.ResponseHeader, minRevision int64, isWrite bool) {
 	if header == nil { // Only the last chunk of a RangeStream has a header.
 		return
 	}
@@ -137,8 +137,8 @@ func (a *ordinalAdaptor) translateHeader(header *pb.ResponseHeader, isWrite bool
 		assert.Greater(a.t, header.Revision, a.highestRevision, "revision of a write")
 		a.revisions = append(a.revisions, header.Revision)
 	}
-	assert.GreaterOrEqual(a.t, header.Revision, a.highestRevision, "revision of a response header")
-	a.highestRevision = header.Revision
+	assert.GreaterOrEqual(a.t, header.Revision, minRevision, "revision of a response header")
+	a.highestRevision = max(a.highestRevision, header.Revision)
 	header.Revision = int64(len(a.revisions))
 }
 
@@ -159,12 +159,14 @@ type ordinalStream struct {
 	open         func() (grpc.ClientStream, error)
 	request      any
 	attemptCount int
+	// Streams overlap, so one that was sent later can report a higher revision earlier.
+	minRevision int64
 }
 
 func (s *ordinalStream) SendMsg(request any) error {
 	s.adaptor.mutex.Lock()
 	defer s.adaptor.mutex.Unlock()
-	s.request = request
+	s.request, s.minRevision = request, s.adaptor.highestRevision
 	s.attemptCount++
 	return s.ClientStream.SendMsg(s.adaptor.translateRequest(request))
 }
@@ -176,7 +178,7 @@ func (s *ordinalStream) RecvMsg(response any) error {
 		}
 		s.adaptor.mutex.Lock()
 		isFutureRead := s.adaptor.isFutureRead(s.request)
-		s.adaptor.translateResponse(response)
+		s.adaptor.translateResponse(response, s.minRevision)
 		s.adaptor.mutex.Unlock()
 		if !isFutureRead || s.attemptCount == maxFutureAttempts {
 			return nil
