@@ -1,0 +1,1 @@
+../promise-record/stalled_leader.py
