@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // The reserve of a disk of smallDiskBytes is 2 MiB.
@@ -281,4 +282,19 @@ func TestStalledReplicaDoesNotFillADiskThatIsNearFull(t *testing.T) {
 		c.RunFor(time.Second)
 		require.Positive(t, getFreeBytes())
 	}
+}
+
+func TestReplicaAbandonsACompactionThatDoesNotFit(t *testing.T) {
+	c := startCluster(t, 3, Options{NewPebbleOptions: func(domain.ShardID) *engine.Options {
+		return &engine.Options{DisableAutomaticCompactions: true}
+	}})
+	leader, _ := c.waitForLeader(c.nodes)
+	db := leader.getGroup().database.db
+	for range 2 {
+		c.commitRandomBytes(leader, 1<<20)
+		require.NoError(t, db.Flush())
+	}
+	getFreeBytes := leader.setFreeBytes(1 << 20)
+	require.ErrorIs(t, db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false), engine.ErrNoSpace)
+	require.Positive(t, getFreeBytes())
 }
