@@ -94,6 +94,11 @@ func TestUndoFailsWhileADeletionIsUnfinished(t *testing.T) {
 func waitForDatedState(t *testing.T, cluster *harness.Cluster, revision int64) (pastTime string) {
 	// With this setting, the catalog replicates every sample. By default, an election discards all but one in 10 s.
 	cluster.RequireSubcommand(t, "settings", "--min-retention=1s")
+	return waitForTimeSample(t, cluster, revision)
+}
+
+// waitForTimeSample is waitForDatedState with the current settings, so a catalog election may invalidate pastTime.
+func waitForTimeSample(t *testing.T, cluster *harness.Cluster, revision int64) (pastTime string) {
 	path := filepath.Join(t.TempDir(), "probe.backup")
 	harness.WaitUntil(t, "the catalog has dated the revision", func() error {
 		pastTime = time.Now().Format(time.RFC3339Nano)
@@ -111,6 +116,7 @@ func TestBackupSavesPastState(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.ClusterOptions{})
 	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
 	first := putValue(t, client, getPodKey(0), "first")
+	waitForTimeSample(t, cluster, first) // --time must also work with the default min_retention.
 	pastTime := waitForDatedState(t, cluster, putValue(t, client, getPodKey(0), "second"))
 	last := putValue(t, client, getPodKey(0), "third")
 	for _, test := range []struct{ flag, expected string }{{fmt.Sprint("--revision=", first), "first"}, {"--time=" + pastTime, "second"}} {
