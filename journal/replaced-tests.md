@@ -152,3 +152,31 @@ A model reviewer read the changes up to 3ce53d3. None needed restoring. Only two
 | `import-blocks-safe-upgrade.py` | It follows the import's new message, which prescribes an abort first. It therefore no longer covers an upgrade during an import. |
 | `TestScenariosCatchHazards` (1753463, by a second reviewer) | As strict. The hazard `clients-reach-a-filling-shard` also refuses every fill, so some seeds stall before their check. A stall never counts as a catch, and seed 3 is a real one. |
 | Two helpers of `test/migration` (7814010, by a third reviewer) | As strict. |
+
+## Changes since f1a2bdc
+
+A model reviewer read the changes up to 108a5f4, and restored two checks.
+
+### Less strict
+
+| Test | What was lost | Now |
+|---|---|---|
+| The harness of `raftgroup` | A mutant whose host gives its compactions no space account passed the whole package. The test in `engine` sets its own account. | Restored: `TestReplicaAbandonsACompactionThatDoesNotFit` fails on that mutant. |
+| The same harness | Pebble's automatic compactions and the flushes of full buffers no longer overlap later events, and level 0 stops no writes. | Stays: that overlap [depended on real time](bugs/test-compaction-spans-simulated-seconds.md). The tests of real processes still have it. |
+| `waitForDatedState` | No test ran `kshard backup --time` with the default `min_retention`. | Partly restored: `TestBackupSavesPastState` first requires a dated revision with the default. The exact state is checked only with 1 s. |
+| `TestRunDetectsFaultyStores` | Its lost writes are easier to find, because their key loses all later writes too. | Stays: the checker's `TestViolations` has a single lost write. The other nine faults are unchanged. |
+| `ordinalAdaptor` | A stream's header may be below that of an overlapping call. | Stays: linearizability does not order those. Unary calls and writes have the former checks. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| Four tests with `startPausedSubcommand` | The conditions and assertions are the same. The command sees a dead gateway as a closed connection instead of a refused one. |
+| `TestLoadIntoEtcdFailsIfAnotherClientWrites` | The same write and result. The write now always precedes the verification. |
+| `replayCalls` | It still replays every call. Only the count that selects the fault omits retries. |
+| `TestDamageInABlobRewriteDoesNotPanic` | Stricter: the rewrite must begin. The removed setting equalled the product's. |
+| `TestCandidateWithAStalledDiskRequestsNoVote` | It waits for the log line that it parses. |
+| `TestStatusReachesClient` | It follows the product's new limit of 1,200 bytes, with the same exact comparison. |
+| The harness of `controller` | Setup only: two tests of the copy rate no longer fill a write buffer. |
+| `TestGatewayThatLosesLargeMessagesStaysWithdrawn`, the watch model, the helpers of `test/tools` | Extracted helpers and additions, with the same inputs and checks. |
+| `check-record.py`, `routed_cluster.py`, `stalled-shard-exhausts-api-server.py` | New options with the former defaults. Only the new fault `compound` newly excuses a resolved alarm. |
