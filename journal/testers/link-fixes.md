@@ -2,6 +2,7 @@
 
 A model tester exercised aedcde2c (bulk connections), a4a03724 (a leader that cannot commit) and f4f4f230 (proxies), with the program of bddcdab8.
 No write was lost, and no answer was wrong. The scripts are in `test/reproductions/link-fixes`. Causes come from reading the code. Several runs shared three cores.
+N542, N544 and N545 each repeated once more after a4e9a2e6, the fix of N525.
 
 ## N541 (outage, regression of f4f4f230): with `max_fails=0`, half of all calls through nginx wait for a lost gateway
 
@@ -10,6 +11,7 @@ No write was lost, and no answer was wrong. The scripts are in `test/reproductio
 - **Result:** 70 s later, 50 of 100 puts exceed their timeout of 15 s. The documentation mentions only the watches of a hung gateway.
 - **Cause:** nginx never marks the server as failed, and waits for `grpc_connect_timeout` (60 s) each time it selects it.
 - **Remedy:** with `grpc_connect_timeout 2s`, all puts succeeded within 2.1 s (one run).
+- **Variant:** a paused gateway (`PAUSE=1`) also stalls 50 of 100 new puts, with that timeout too, and without `max_fails=0`. The known issue names only watches.
 - **Script:** `nginx-keeps-using-lost-gateway.py`, 2 of 2 runs.
 - **Control and parent:** without `max_fails=0`, as in the parent's documentation, all 100 puts succeed. That says nothing about the first minute.
 
@@ -35,7 +37,7 @@ No write was lost, and no answer was wrong. The scripts are in `test/reproductio
 ## N544 (outage, remainder of N513): the refusals of a leader that cannot commit count as progress
 
 - **Promise:** P5, and the limit of eight waiters in `docs/failures.md#the-model`.
-- **Trigger:** both followers' disks stall. Puts of 200 KB through four gateways fill the leader's backlog of about 12 MiB.
+- **Trigger:** both followers' disks stall. Puts of 200 KB through four gateways fill the leader's backlog of about 12 MiB. So do 1,600 puts of 30 KB (one run).
 - **Result:** 14 s later, a gateway that commits to another shard holds 100 of 100 small puts for 23 s. The effect on kube-apiserver was not run.
 - **Cause:** `admitWrite` answers `StatusBusy`, and `recordOperationReply` sets `progressTime` for any reply to a write.
 - **Script:** `busy-replies-hide-stalled-shard.py`, 2 of 2 runs. **Control:** without large values, all 100 are refused at once.
@@ -62,7 +64,7 @@ No write was lost, and no answer was wrong. The scripts are in `test/reproductio
 ## N547 (delay): each point read takes 1 s while a gateway reaches a shard only through relays
 
 - **Promise:** LV2, by which cut links pause requests once. LV1 holds.
-- **Trigger:** the links between the only gateway and all replicas are cut, so the coordinators relay.
+- **Trigger:** the links between the only gateway and all replicas are cut, so the coordinators relay. Two gateways that each lack another shard show it too (one run).
 - **Result:** from 8 s after the cut until the end of the run, reads take 1.0 s each. Puts average below 50 ms.
 - **Cause:** `pointread` still asks the replicas directly. It waits for the hedge (200 ms) and the fallback (800 ms) before it uses the leader's relayed path.
 - **Script:** `relayed-reads-take-a-second.py`, 2 of 2 runs. **Control:** with only the leader's link cut, the slowest read takes 8 ms.
@@ -75,6 +77,16 @@ No write was lost, and no answer was wrong. The scripts are in `test/reproductio
 - **Cause:** `operation.send` does not limit its call's timeout to the operation's deadline.
 - **Script:** `stalled-write-exceeds-request-timeout.py`, 2 of 2 runs. **Control:** 20.1 s with killed followers.
 - **Parent of a4a03724:** has it.
+
+## N549 (outage, remainder of N513): a shard whose followers sync in 6 s takes kube-apiserver's seats
+
+- **Promise:** P5, if such a shard counts as unreachable, and LV1 as seen through kube-apiserver.
+- **Trigger:** that of N513, but each sync of both followers takes 6 s.
+- **Result:** requests for the healthy shard have a median of 4.0 s, and 3 of 125 fail or exceed 10 s.
+- **Cause:** the leader answers a write at least every 8 s, so the shard never counts as down.
+- **Script:** `slow-followers-exhaust-api-server`, 3 of 3 runs. The figures are from the only run that had the cores to itself.
+- **Control:** with `SYNC_DELAY_MS=300`, none fails, and the median is 0.02 s. Beside two other runs, the control failed too (6 of 123), so run it alone.
+- **Parent of a4a03724:** 22 of 125, measured only under that contention.
 
 ## Tried without a find
 
@@ -93,9 +105,5 @@ Each line is one run for each variant.
 
 ## Leads
 
-- With small values only, N544 should need about 40 MiB of queued writes, which many gateways can supply.
-- Followers whose syncs take 4 to 7 s should keep a shard below the outage limit while its writes take all seats.
-- N547 should also occur with several gateways, if each lacks a different shard.
 - An inbound firewall takes 7 s of LV1's 10 s. A list whose later pages reach further replicas may pay that again.
-- nginx with a paused gateway, whose kernel still accepts connections: `grpc_connect_timeout` would not help.
 - No test used TLS, or mixed releases.

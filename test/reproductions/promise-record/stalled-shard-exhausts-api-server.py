@@ -3,7 +3,7 @@
 
 Each of 900 service accounts creates an Event every 10 s, unless its previous request is open. Another account reads
 and patches a ConfigMap. The control kills the two followers instead. With KILL_ONE=1, one is killed and one stalls.
-READ_ONLY=1 omits the patches.
+READ_ONLY=1 omits the patches. SYNC_DELAY_MS delays each sync instead of stalling the disks.
 """
 
 import collections
@@ -102,11 +102,15 @@ if set(healthy_shard["replicas"]) & set(events_shard["replicas"]) or set(event_s
 followers = [node for node in events_shard["replicas"] if node != events_shard["leader"]]
 killed_count = 2 if IS_CONTROL else int(os.environ.get("KILL_ONE", "0"))
 cluster.stop_nodes(*followers[:killed_count])
+sync_delay_ms = int(os.environ.get("SYNC_DELAY_MS", "0"))
 for node in followers[killed_count:]:
-    run_shell(f"fsfreeze -f disk-{node}")
+    if sync_delay_ms:
+        cluster.delay_syncs(node, sync_delay_ms)
+    else:
+        run_shell(f"fsfreeze -f disk-{node}")
 measurement_time = time.time() + GRACE_SECONDS
 time.sleep(GRACE_SECONDS + MEASUREMENT_SECONDS + PROBE_TIMEOUT_SECONDS + 1)
-for node in followers[killed_count:]:
+for node in [] if sync_delay_ms else followers[killed_count:]:
     run_shell(f"fsfreeze -u disk-{node}")
 measured = [probe for probe in probes if 0 <= probe[0] - measurement_time < MEASUREMENT_SECONDS]
 failed_count = sum(status != 200 for _, _, status in measured)
