@@ -5,6 +5,7 @@
 - **Cause:** only the bulk connection stalled. The ping after its failure had 2 KiB, which fits a packet that such a link passes.
 - **Fix:** the ping has 9 KiB. A bulk connection that has been silent for 2 s also sends 9 KiB of empty frames on the other connection.
 - **Failed:** the larger ping alone. The gateway withdrew after 10.3 to 10.4 s in four runs, because each bulk connection first had to time out. With both parts it takes 5.9 to 6.3 s (three runs).
+- **Wrong first:** the empty frames awaited an acknowledgement, which no peer sends, so an idle connection closed 4 s later. A model reviewer found that; `TestLargePacketAwaitsNoAcknowledgement` shows it.
 - **Cost:** by calculation, a node that has lost many connections sends up to 360 KiB/s of pings instead of 80 KiB/s, surveys aside. A bulk link with a round trip above 0.4 s can cause 9 KiB of padding every 2 s.
   Packets above 9 KiB are not covered.
 - **Tests:** `TestGatewayThatLosesJumboFramesStaysWithdrawn` (simulation) and `TestSilentBulkLinkCausesALargePacketOnTheOtherLink` (transport).

@@ -206,7 +206,7 @@ func (op *operation) send() {
 		lateReplyTimeout = RequestTimeout
 	}
 	nextHop := c.getNextHop(node)
-	c.loop.CallWithLateReply(node, request, timeout, lateReplyTimeout, func(message wire.Message, err error) {
+	c.loop.CallWithLateReply(node, request, min(timeout, op.deadline-sendTime), lateReplyTimeout, func(message wire.Message, err error) {
 		// A deposed leader refuses all its old requests, and their age says nothing about its successor.
 		if err == nil && term == shard.term {
 			shard.latency = c.loop.GetTime() - sendTime

@@ -66,3 +66,12 @@ func TestSilentBulkLinkCausesALargePacketOnTheOtherLink(t *testing.T) {
 	_, err = io.ReadFull(peer, make([]byte, eventloop.MaxPacketSize))
 	require.NoError(t, err)
 }
+
+func TestLargePacketAwaitsNoAcknowledgement(t *testing.T) {
+	d := &Driver{ctx: t.Context()}
+	c := d.newConnection()
+	c.establishTime, d.links = time.Second, map[linkID]*link{{peer: 2}: {connections: []*connection{c}}}
+	d.sendLargePacket(2)
+	require.EqualValues(t, eventloop.MaxPacketSize, c.queueSize.Load())
+	require.Zero(t, c.silentCheckCount.Load())
+}

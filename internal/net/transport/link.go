@@ -78,10 +78,10 @@ func (d *Driver) selectLink(peer domain.NodeID, message wire.Message) *link {
 }
 
 // sendLargePacket sends empty frames on the link that carries the pings. If the path loses only large packets,
-// that link then stalls like the bulk link, so the probers of both nodes notice the fault.
+// that link then stalls like the bulk link, so the probers of both nodes notice the fault. Nothing acknowledges empty frames.
 func (d *Driver) sendLargePacket(peer domain.NodeID) {
 	if d.isConnected(peer) {
-		d.links[linkID{peer: peer}].connections[0].sendFrames(bytes.Repeat(acknowledgementFrame, eventloop.MaxPacketSize/frameHeaderSize), false)
+		d.links[linkID{peer: peer}].connections[0].writeFrames(bytes.Repeat(acknowledgementFrame, eventloop.MaxPacketSize/frameHeaderSize), false)
 	}
 }
 
