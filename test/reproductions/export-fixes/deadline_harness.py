@@ -1,0 +1,1 @@
+../deadline-fixes/deadline_harness.py
