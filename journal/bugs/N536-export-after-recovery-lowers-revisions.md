@@ -5,5 +5,5 @@
 - **How it showed:** etcd continued at 1.1e12 after clients had seen 6.5e13, and a resumed watch neither expired nor got the next write (`export-after-recovery-lowers-revisions.py`).
 - **Cause:** `LoadFile` compared etcd's revision only with the backup's ceiling.
 - **Fix:** it also reads `revision-floors`, as a restore does. That floor grows with time, so the printed `--bump-revision` is 2^40 above it, which lasts six days.
-- **Rejected:** adding the clock's term without a record, which would make every printed value expire. A recovery by another user or machine thus still needs the manual's addition.
+- **Wrong first:** the clock's term was left out, because it makes every printed value expire. N551 has added it.
 - **Test:** `TestLoadRequiresARevisionAboveARecordedRecovery` (tools/transfer) fails without the fix.

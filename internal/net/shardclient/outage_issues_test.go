@@ -21,6 +21,8 @@ type stallOptions struct {
 	isBacklogFull bool
 	// isHealthyShardReadOnly replaces the writes to the healthy shard with reads.
 	isHealthyShardReadOnly bool
+	// commitDelay, unless zero, is the time from which the stalled leader answers its first write.
+	commitDelay time.Duration
 }
 
 // checkWaiterLimit uses a healthy shard 2 for longer than OutageTimeout, while the scripted leader of shard 1
@@ -34,6 +36,8 @@ func checkWaiterLimit(t *testing.T, options stallOptions) error {
 	eventloop.Handle(stalled, func(caller eventloop.Caller, request *wire.WriteRequest) {
 		if options.isBacklogFull && len(request.Value) > stalled.Tuning.LargeValues.MinBytes {
 			stalled.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy, Leader: 1, Term: 1}})
+		} else if options.commitDelay > 0 && w.GetTime() >= options.commitDelay && request.Attempt == 1 {
+			stalled.Reply(caller, &wire.WriteReply{Header: stalledHeader})
 		}
 	})
 	healthy, healthyHeader := w.StartNode(2).Loop, wire.Header{Leader: 2, Term: 1}
@@ -89,4 +93,8 @@ func TestKnownIssueBusyRepliesHideAStalledShard(t *testing.T) {
 func TestKnownIssueStalledShardHoldsAllWritesBesideAReadOnlyShard(t *testing.T) {
 	require.NoError(t, checkWaiterLimit(t, stallOptions{}))
 	knownissue.ExpectFailure(t, checkWaiterLimit(t, stallOptions{isHealthyShardReadOnly: true}), waitingWritesSymptom)
+}
+
+func TestKnownIssueRareCommitsHideAStalledShard(t *testing.T) {
+	knownissue.ExpectFailure(t, checkWaiterLimit(t, stallOptions{commitDelay: 7 * time.Second}), waitingWritesSymptom)
 }

@@ -20,7 +20,7 @@ const maxPutCount = 128
 
 // LoadFile puts the objects of file into an empty etcd, with new revisions. Unless
 // allowsLowerRevisions is set, etcd's revision must already be above every revision that clients of
-// the backup's cluster or of its successors in floorlog can have seen.
+// the backup's cluster, of one restore, or of its successors in floorlog can have seen.
 // It changes nothing before it has checked the whole file.
 func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bool, reporter Reporter) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -38,10 +38,11 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bo
 	if err != nil {
 		reporter.ReportMessage("warning: with --to-etcd, raise --bump-revision instead of --min-revision: %v", err)
 	}
-	isAboveFloor := e.revision >= max(file.Manifest.Ceiling+cluster.RevisionJump, recordedFloor)
+	floor := max(cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, startTime), recordedFloor)
+	isAboveFloor := e.revision >= floor
 	if !isAboveFloor && !allowsLowerRevisions {
-		// recordedFloor grows with time. The jump keeps bumpRevision above it for six days.
-		bumpRevision := max(file.Manifest.Ceiling, recordedFloor) + cluster.RevisionJump
+		// floor grows with time. The jump keeps bumpRevision above it for six days.
+		bumpRevision := floor + cluster.RevisionJump
 		return Result{}, fmt.Errorf(`etcd is at revision %d, so resourceVersions would go backwards and running clients would miss changes. Recreate its members from an empty snapshot:
   etcdctl snapshot save empty.db
   etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...

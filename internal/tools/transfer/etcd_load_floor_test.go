@@ -85,8 +85,7 @@ func parseBumpRevision(t *testing.T, refusal error) domain.Revision {
 func TestLoadRequiresARevisionAboveARecordedRecovery(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	initialRevision := parseBumpRevision(t, loadEmptyBackup(t, 1))
-	require.Equal(t, loadedCeiling+cluster.RevisionJump, initialRevision)
-	recovery := floorlog.Record{ClusterIDs: []uint64{8, loadedClusterID}, Floor: 60 * cluster.RevisionJump, Time: time.Now().Add(-time.Hour), FormatVersion: codec.Version5}
+	recovery := floorlog.Record{ClusterIDs: []uint64{8, loadedClusterID}, Floor: initialRevision + 60*cluster.RevisionJump, Time: time.Now().Add(-time.Hour), FormatVersion: codec.Version5}
 	require.NoError(t, floorlog.AppendRecord(recovery))
 	raisedRevision := parseBumpRevision(t, loadEmptyBackup(t, initialRevision))
 	require.Greater(t, raisedRevision, recovery.Floor)
@@ -95,7 +94,7 @@ func TestLoadRequiresARevisionAboveARecordedRecovery(t *testing.T) {
 
 func TestLoadRecordsItsRevisionForLaterRestores(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	const revision = 60 * cluster.RevisionJump
+	revision := parseBumpRevision(t, loadEmptyBackup(t, 1)) + 60*cluster.RevisionJump
 	require.NoError(t, loadEmptyBackup(t, revision))
 	floor, err := floorlog.ReadFloor([]uint64{loadedClusterID}, time.Now())
 	require.NoError(t, err)
@@ -103,4 +102,13 @@ func TestLoadRecordsItsRevisionForLaterRestores(t *testing.T) {
 	unrelatedFloor, err := floorlog.ReadFloor([]uint64{0, 9}, time.Now())
 	require.NoError(t, err)
 	require.Zero(t, unrelatedFloor)
+}
+
+func TestLoadRequiresARevisionAboveAnUnrecordedRestore(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	restoreFloor := cluster.ComputeRestoreFloor(loadedCeiling, time.Time{}, time.Now())
+	bumpRevision := parseBumpRevision(t, loadEmptyBackup(t, restoreFloor-1))
+	require.GreaterOrEqual(t, bumpRevision, restoreFloor+cluster.RevisionJump)
+	require.LessOrEqual(t, bumpRevision, cluster.ComputeRestoreFloor(loadedCeiling, time.Time{}, time.Now())+cluster.RevisionJump)
+	require.NoError(t, loadEmptyBackup(t, bumpRevision))
 }
