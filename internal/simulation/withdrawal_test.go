@@ -156,9 +156,10 @@ func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T
 
 // dropLargeMessages acts like TCP over a path that loses large packets: a large message blocks its link until
 // the connection times out.
-func (c topology) dropLargeMessages(victim *machine, maxBytes int) (undo func()) {
+func (c topology) dropLargeMessages(victims []*machine, maxBytes int) (undo func()) {
 	c.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		if (from == victim.ID || to == victim.ID) && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > maxBytes {
+		isAffected := slices.ContainsFunc(victims, func(m *machine) bool { return m.ID == from || m.ID == to })
+		if isAffected && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > maxBytes {
 			sender, recipient := c.getMachine(from), c.getMachine(to)
 			unblock := c.network.blockLinks([]*machine{sender}, []*machine{recipient})
 			c.world.Schedule(4*time.Second, func() {
@@ -184,7 +185,7 @@ func checkWithdrawalUnderLargeMessageLoss(t *testing.T, maxMessageBytes, valueBy
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		victim := c.gateways[0]
 		defer c.startWrites(task, c.gateways[:1], valueBytes).timer.Stop()
-		undo := c.dropLargeMessages(victim, maxMessageBytes)
+		undo := c.dropLargeMessages([]*machine{victim}, maxMessageBytes)
 		task.Sleep(2 * recoveryTimeout)
 		assert.False(t, c.pollUntil(task, 3*time.Minute, func() bool { return !isWithdrawn(victim) }), "at %v", c.world.GetTime())
 		undo()

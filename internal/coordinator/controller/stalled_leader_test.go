@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,20 +11,26 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
+
+func (c *testCluster) startPuts(keys ...string) {
+	for _, key := range keys {
+		c.processes[gatewayID].Run(func() {
+			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
+		})
+	}
+}
 
 // stallDisks stalls the disks of nodes, and starts a write of each key.
 func (c *testCluster) stallDisks(nodes []domain.NodeID, keys ...string) (resumeDisks func()) {
 	for _, id := range nodes {
 		c.processes[id].WorkStallRate = 1
 	}
-	for _, key := range keys {
-		c.processes[gatewayID].Run(func() {
-			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
-		})
-	}
+	c.startPuts(keys...)
 	return func() {
 		for _, id := range nodes {
 			c.processes[id].WorkStallRate = 0
@@ -93,6 +100,66 @@ func TestKnownIssueStalledShardHidesASlowDisk(t *testing.T) {
 		violation = errors.New("status names no slow disk")
 	}
 	knownissue.ExpectFailure(t, violation, "no slow disk")
+}
+
+// deletePodsWithSlowDisks delays each disk write of nodes by 3 s, and returns the error of a range delete after 20 s of puts.
+func (c *testCluster) deletePodsWithSlowDisks(nodes ...domain.NodeID) (err error) {
+	c.RunFor(3 * time.Second)
+	for _, id := range nodes {
+		c.processes[id].MinDiskDelay = 3 * time.Second
+	}
+	for range 20 {
+		c.startPuts(podKey, "/registry/events/default/a")
+		c.RunFor(time.Second)
+	}
+	c.runTask(func(task *eventloop.Task) {
+		span := keyspace.Span{Start: "/registry/pods/", End: "/registry/pods0"}
+		_, err = c.nodes[gatewayID].Deleter.DeleteRange(task, 0, span, func() bool { return false })
+	})
+	for _, id := range nodes {
+		c.processes[id].MinDiskDelay = 0
+	}
+	return err
+}
+
+func TestKnownIssueSlowLeaderBesideASlowShardFailsRangeDeletes(t *testing.T) {
+	t.Run("only the leader is slow", func(t *testing.T) {
+		c, _ := startOverlappingShards(t)
+		require.NoError(t, c.deletePodsWithSlowDisks(c.getStatus().Shards[0].Leader))
+	})
+	c, nodes := startOverlappingShards(t)
+	knownissue.ExpectFailure(t, c.deletePodsWithSlowDisks(nodes...), "shard 1 has not fenced the range")
+}
+
+// checkDistantLeaderReplacement gives all links roundTrip and stalls the leader's disk. It returns an error unless
+// another leader commits a put within 10 s plus 20 round trips.
+func checkDistantLeaderReplacement(t *testing.T, roundTrip time.Duration) error {
+	c := startCluster(t, 1, 3)
+	leader := c.getStatus().Shards[0].Leader
+	c.delayLinks(roundTrip, func(_, _ domain.NodeID) bool { return true })
+	c.putKey(podKey, 1)
+	require.NotEmpty(t, c.listLedShards(leader))
+	timeout := 10*time.Second + 20*roundTrip
+	deadline, isWritten := c.GetTime()+timeout, false
+	defer c.stallDisks([]domain.NodeID{leader}, podKey)()
+	for c.RunFor(time.Second); !isWritten && c.GetTime() < deadline; c.RunFor(time.Second) {
+		c.processes[gatewayID].Run(func() {
+			c.nodes[gatewayID].Shards.Write(wire.Write{Key: podKey, Mutation: wire.MutationPut}, func(reply *wire.WriteReply) {
+				isWritten = isWritten || reply.Status == wire.StatusOK
+			})
+		})
+	}
+	if isWritten {
+		require.Empty(t, c.listLedShards(leader))
+		return nil
+	}
+	require.NotEmpty(t, c.listLedShards(leader))
+	return fmt.Errorf("puts fail, and the stalled node %d still leads after %v", leader, timeout)
+}
+
+func TestKnownIssueDistantFollowersKeepAStalledLeader(t *testing.T) {
+	t.Run("round trip below 1 s", func(t *testing.T) { require.NoError(t, checkDistantLeaderReplacement(t, 900*time.Millisecond)) })
+	knownissue.ExpectFailure(t, checkDistantLeaderReplacement(t, 1100*time.Millisecond), "still leads")
 }
 
 func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {
