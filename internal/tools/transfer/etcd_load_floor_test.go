@@ -3,21 +3,25 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
@@ -48,7 +52,7 @@ func (*emptyMember) LeaseRevoke(context.Context, *pb.LeaseRevokeRequest) (*pb.Le
 }
 
 // loadEmptyBackup loads a backup of loadedClusterID into an etcd at revision.
-func loadEmptyBackup(t *testing.T, revision domain.Revision) error {
+func loadEmptyBackup(t *testing.T, revision domain.Revision, options ...grpc.ServerOption) error {
 	t.Helper()
 	var content bytes.Buffer
 	writer, err := backup.NewWriter(&content, backup.Manifest{ClusterID: loadedClusterID, KeyPrefix: "/registry", Revision: 1, Ceiling: loadedCeiling})
@@ -62,7 +66,7 @@ func loadEmptyBackup(t *testing.T, revision domain.Revision) error {
 
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server, member := grpc.NewServer(), &emptyMember{revision: int64(revision)}
+	server, member := grpc.NewServer(options...), &emptyMember{revision: int64(revision)}
 	pb.RegisterKVServer(server, member)
 	pb.RegisterLeaseServer(server, member)
 	go func() { _ = server.Serve(listener) }()
@@ -111,4 +115,26 @@ func TestLoadRequiresARevisionAboveAnUnrecordedRestore(t *testing.T) {
 	require.GreaterOrEqual(t, bumpRevision, restoreFloor+cluster.RevisionJump)
 	require.LessOrEqual(t, bumpRevision, cluster.ComputeRestoreFloor(loadedCeiling, time.Time{}, time.Now())+cluster.RevisionJump)
 	require.NoError(t, loadEmptyBackup(t, bumpRevision))
+}
+
+func TestKnownIssueFailedLoadRecordsNoFloor(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	var hasStarted atomic.Bool
+	addForeignKey := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := handler(ctx, request)
+		if page, isPage := response.(*pb.RangeResponse); !isPage {
+			hasStarted.Store(true)
+		} else if hasStarted.Load() {
+			page.Kvs = []*mvccpb.KeyValue{{Key: []byte("/registry/pods/default/a")}}
+		}
+		return response, err
+	}
+	revision := parseBumpRevision(t, loadEmptyBackup(t, 1))
+	require.ErrorContains(t, loadEmptyBackup(t, revision, grpc.UnaryInterceptor(addForeignKey)), "stop its other clients")
+	floor, err := floorlog.ReadFloor([]uint64{loadedClusterID}, time.Now())
+	require.NoError(t, err)
+	if floor <= revision {
+		err = fmt.Errorf("the recorded floor %d is below the load's revision %d", floor, revision)
+	}
+	knownissue.ExpectFailure(t, err, "below the load's revision")
 }
