@@ -166,7 +166,7 @@ A model reviewer read the changes up to a320471, and restored two checks.
 | `waitForDatedState` | No test ran `kshard backup --time` with the default `min_retention`. | Partly restored: `TestBackupSavesPastState` first requires a dated revision with the default. The exact state is checked only with 1 s. |
 | `TestRunDetectsFaultyStores` | Its lost writes are easier to find, because their key loses all later writes too. | Stays: the checker's `TestViolations` has a single lost write. The other nine faults are unchanged. |
 | `ordinalAdaptor` | A stream's header may be below that of an overlapping call. | Stays: linearizability does not order those. Unary calls and writes have the former checks. |
-| `TestDocumentedNginxServersStayInUseAfterAFailure`, now `...ReturnSoonAfterAFailure` | nginx may refuse calls for 3 s after all its servers have failed. | Stays: the documented setting is `fail_timeout=1s` instead of `max_fails=0`, because of N541. The former test was added after f1a2bdc. |
+| `TestDocumentedNginxServersStayInUseAfterAFailure` | In 0d1f916, nginx could refuse calls for 3 s after all its servers had failed. | Restored with the fix of N574. |
 
 ### As strict, or stricter
 

@@ -93,15 +93,14 @@ func TestDocumentedNginxUpstreamReusesItsConnection(t *testing.T) {
 	require.Less(t, len(ports), putCount/2)
 }
 
-func TestDocumentedNginxServersReturnSoonAfterAFailure(t *testing.T) {
-	server := fmt.Sprintf("server %s %s;", startMockGateway(t, 0), findDocumentedText(t, "`(fail_timeout=\\w+)`"))
+func TestDocumentedNginxServersStayInUseAfterAFailure(t *testing.T) {
+	server := fmt.Sprintf("server %s %s;", startMockGateway(t, 0), findDocumentedText(t, "`(max_fails=\\d+)`"))
 	target := proxyTarget{address: "gateways", upstreamBlock: "upstream gateways {" + server + server + "}"}
 	client := pb.NewKVClient(startProxy(t, func(address string) []string { return buildNginxCommand(t, address, target) }).ActiveConnection())
 	for range 2 {
 		_, err := client.DeleteRange(harness.NewContext(t), &pb.DeleteRangeRequest{})
 		require.ErrorContains(t, err, "502")
 	}
-	time.Sleep(3 * time.Second) // nginx counts whole seconds, and its default is 10.
 	_, err := client.Put(harness.NewContext(t), &pb.PutRequest{})
 	require.NoError(t, err)
 }
