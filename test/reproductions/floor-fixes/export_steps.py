@@ -1,0 +1,1 @@
+../restore-and-import/export_steps.py

@@ -1,0 +1,1 @@
+../../promise-record/key-load/main.go

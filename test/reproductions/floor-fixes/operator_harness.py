@@ -1,0 +1,1 @@
+../operations/operator_harness.py

@@ -1,0 +1,1 @@
+../../promise-record/packet-router/main.go

@@ -1,0 +1,1 @@
+../export-fixes/revision_checks.py

@@ -1,0 +1,1 @@
+../promise-record/routed_cluster.py

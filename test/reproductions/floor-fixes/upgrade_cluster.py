@@ -1,0 +1,1 @@
+../upgrade-procedures/upgrade_cluster.py
