@@ -1,8 +1,8 @@
 # Floor fixes
 
-A model tester ran the fixes 0d1f9166 and 2d20ce9a, at 2d20ce9a. The scripts are in `test/reproductions/floor-fixes`. The causes come from reading.
+A model tester ran the fixes 0d1f9166 and 2d20ce9a, at 2d20ce9a, and the nginx settings of f7138aae. The scripts are in `test/reproductions/floor-fixes`. The causes come from reading.
 The parent of 2d20ce9a is a build with the former `etcd_load.go`, its only change to the program.
-The parent of 0d1f9166 was not built: those runs replace only nginx's server setting, and keep `grpc_connect_timeout 2s`.
+The parent of 0d1f9166 was not built: those runs each revert one setting of nginx.
 
 ## N571 (wrong answer, regression of 2d20ce9a): after a round trip through etcd, a restore of the first backup lowers the revisions
 
@@ -48,6 +48,16 @@ The parent of 0d1f9166 was not built: those runs replace only nginx's server set
 - **Cause (inferred):** `grpc_connect_timeout` does not apply to the connections of `keepalive 100`, which nginx keeps for 60 s. The script of N541 kills the gateway and drops only inbound packets, so nginx sees those close.
 - **Parent:** its `max_fails=0` fails too.
 - **Script:** `nginx-reuses-connections-of-lost-gateway.py`, 2 of 2 runs. It passes without the earlier concurrent puts.
+
+## N576 (outage, regression of 0d1f9166 and f7138aae): with TLS, the short `grpc_connect_timeout` fails calls to healthy gateways
+
+- **Promise:** AP12 and P8.
+- **Trigger:** nginx has the settings of f7138aae, one process, and TLS to two gateways. 3,000 clients on one connection each get a key, with 1 s between their gets. There is no fault.
+- **Result:** 74% and 77% of the gets in 20 s get status 504. So do 80% with the 2 s of 0d1f9166, and 0.3% with 5 s. With 1 s, 4% fail for 1,000 clients and none for 400.
+  All processes shared four CPUs of a busy machine, so the thresholds vary.
+- **Cause (inferred):** nginx opens a connection for each concurrent call, and the timeout includes its TLS handshake. Each timeout starts another handshake with the other gateway.
+- **Parent:** with the default of 60 s, as before 0d1f9166, no get fails, but the slowest takes 9.7 s (2 runs).
+- **Script:** `tls-handshakes-exceed-connect-timeout.py`, 2 of 2 runs.
 
 ## Tried without a find
 
