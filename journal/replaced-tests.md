@@ -181,4 +181,4 @@ A model reviewer read the changes up to a320471, and restored two checks.
 | The harness of `controller` | Setup only: two tests of the copy rate no longer fill a write buffer. |
 | `TestGatewayThatLosesLargeMessagesStaysWithdrawn`, the watch model, the helpers of `test/tools` | Extracted helpers and additions, with the same inputs and checks. |
 | `check-record.py`, `routed_cluster.py`, `stalled-shard-exhausts-api-server.py` | New options with the former defaults. Only the new fault `compound` newly excuses a resolved alarm. |
-| Two tests in `etcd_load_floor_test.go` (2d20ce9a, by a model tester) | `TestLoadRecordsItsRevisionForLaterRestores` is as strict. **`TestLoadRequiresARevisionAboveARecordedRecovery` is less strict:** it lost its exact comparison with the ceiling, and the new test's floor rounds a ceiling of 100 like one of 1. A mutant that reads `Manifest.Revision` instead of `Manifest.Ceiling` failed before, and now passes the package. It fails again with `loadedCeiling` at `100 * cluster.RevisionJump`. Three other mutants fail before and after. |
+| Two tests in `etcd_load_floor_test.go` (2d20ce9a, by a model tester) | `TestLoadRecordsItsRevisionForLaterRestores` is as strict. **`TestLoadRequiresARevisionAboveARecordedRecovery` was less strict:** it lost its exact comparison with the ceiling, and the new test's floor rounds a ceiling of 100 like one of 1. A mutant that reads `Manifest.Revision` instead of `Manifest.Ceiling` failed before, and then passed the package. It fails again with `loadedCeiling` at `100 * cluster.RevisionJump`, which the tests now have. Three other mutants fail before and after. |

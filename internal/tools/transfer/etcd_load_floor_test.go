@@ -26,7 +26,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
-const loadedClusterID, loadedCeiling = 7, 100
+const loadedClusterID, loadedCeiling = 7, 100 * cluster.RevisionJump
 
 // emptyMember answers the calls of a load without objects.
 type emptyMember struct {
