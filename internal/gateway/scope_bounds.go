@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -41,6 +42,9 @@ func (r *scopeBoundReader) readBounds() {
 	r.sequencer.ReadBounds(scopes, func(current domain.Revision, bounds []domain.Revision) {
 		r.firstRevision = cmp.Or(r.firstRevision, current)
 		for index, done := range callbacks {
+			if failpoint.IsEnabled("list-closed-at-bound") {
+				bounds[index]--
+			}
 			done(freshRevision{current, min(max(bounds[index]+1, r.firstRevision), current)})
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // attestationDelay, plus one tick of the loop, is how long a leader waits for a member that has kept up so far
@@ -96,7 +97,7 @@ func (c *commitGate) releaseAttested() {
 	}
 	commonIndex, commitIndex := c.getCommonIndex(), c.core.hardState.GetCommit()
 	c.withheld = slices.DeleteFunc(c.withheld, func(next withheldAcknowledgement) bool {
-		isSafe := next.index <= max(commonIndex, commitIndex) || c.attester.isAttested(next.from.GetNode(), next.mark, c)
+		isSafe := next.index <= max(commonIndex, commitIndex) || failpoint.IsEnabled("commit-without-attestation") || c.attester.isAttested(next.from.GetNode(), next.mark, c)
 		if isSafe {
 			c.core.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(next.from)), Term: new(c.term), Index: new(next.index)})
 		}

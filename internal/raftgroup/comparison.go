@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // A comparison finds wrong data in files whose checksums are valid. During each scrub of its node, and after
@@ -87,7 +88,7 @@ func (g *Group) RequestComparison() { g.comparer.requestComparison() }
 // requestSnapshotComparison asks the leader for a comparison while the database is a copy that has been in
 // none. Until then, the group has one independent vote less.
 func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
-	if d := r.core.database; len(d.lineage) > 1 && d.comparison.lineage == nil && r.core.applied.Index > d.comparison.index && leader != 0 {
+	if d := r.core.database; len(d.lineage) > 1 && !failpoint.IsEnabled("no-scrub") && d.comparison.lineage == nil && r.core.applied.Index > d.comparison.index && leader != 0 {
 		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // checksumVote is the checksum of one member's state in a comparison.
@@ -40,7 +41,7 @@ func (c voteCounter) evaluateChecksum(checksum string) comparisonResult {
 	agreeing := c.listVotes(checksum)
 	isUnanimous := len(agreeing) == len(c.votes)
 	switch {
-	case c.hasIndependentQuorum(nil, agreeing),
+	case c.hasIndependentQuorum(nil, agreeing) || failpoint.IsEnabled("divergence-is-ignored"),
 		isUnanimous && !slices.ContainsFunc(c.voters, func(id domain.ReplicaID) bool { return !containsMember(agreeing, id) }):
 		return resultConfirmed
 	case isUnanimous:
@@ -61,7 +62,7 @@ func (c voteCounter) listVotes(checksum string) []checksumVote {
 func (c voteCounter) hasIndependentQuorum(selected, candidates []checksumVote) bool {
 	for index, candidate := range candidates {
 		isRelated := slices.ContainsFunc(selected, func(vote checksumVote) bool { return !vote.lineage.isIndependentOf(candidate.lineage) })
-		if !isRelated && c.hasIndependentQuorum(append(slices.Clip(selected), candidate), candidates[index+1:]) {
+		if (!isRelated || failpoint.IsEnabled("copy-counts-as-a-vote")) && c.hasIndependentQuorum(append(slices.Clip(selected), candidate), candidates[index+1:]) {
 			return true
 		}
 	}

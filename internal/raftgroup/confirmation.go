@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // confirmer implements Group.Confirm. Unlike raft's ReadIndex, a confirmation names its
@@ -37,7 +38,7 @@ func (g *Group) Confirm(done func()) {
 func (c *confirmer) startConfirmation(done func()) {
 	c.lastConfirmation++
 	c.confirmations = append(c.confirmations, confirmation{number: c.lastConfirmation, done: done})
-	if c.repeatConfirmation(); len(c.core.applied.Voters) == 1 {
+	if c.repeatConfirmation(); len(c.core.applied.Voters) == 1 || failpoint.IsEnabled("no-confirmation") {
 		c.loop.Defer(c.completeConfirmations)
 	}
 }
@@ -55,7 +56,7 @@ func (c *confirmer) repeatConfirmation() {
 
 func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 	switch {
-	case !message.IsReply && message.Term >= c.core.GetTerm():
+	case !message.IsReply && (message.Term >= c.core.GetTerm() || failpoint.IsEnabled("confirmation-ignores-term")):
 		reply := &confirmMessage{peerHeader: c.outbox.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
 		c.loop.NotifyOverPath(message.From.GetNode(), reply)
 	case message.IsReply && c.core.IsLeader() && message.Term == c.core.GetTerm():
@@ -67,7 +68,9 @@ func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 func (c *confirmer) completeConfirmations() {
 	for len(c.confirmations) > 0 {
 		oldest := c.confirmations[0]
-		if !c.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return id == c.core.ID || c.confirmedNumbers[id] >= oldest.number }) {
+		if !c.core.applied.hasQuorum(func(id domain.ReplicaID) bool {
+			return id == c.core.ID || c.confirmedNumbers[id] >= oldest.number || failpoint.IsEnabled("no-confirmation")
+		}) {
 			return
 		}
 		c.confirmations = c.confirmations[1:]

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -171,6 +172,9 @@ func (h *Host) loadRecords() error {
 	h.witnessSelector.proposer = overrideProposer{host: h, presenceByNode: map[domain.NodeID]coordinatorPresence{}}
 	h.witnessSelector.setRecord(storageWitnesses)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
+	if failpoint.IsEnabled("restart-ends-suspicion") {
+		h.suspicion.Replicas = nil
+	}
 	return h.openSuspicion(record)
 }
 

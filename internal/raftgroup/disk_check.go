@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -173,6 +174,9 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 }
 
 func (c diskCheck) hasQuorum(witnesses Witnesses, hasVouched func(domain.NodeID) bool) bool {
+	if failpoint.IsEnabled("witness-check-times-out") {
+		return countNodes(c.listWitnessesAndPeers(), hasVouched) > 0
+	}
 	switch owner, suspicion := c.host.loop.ID, &c.host.suspicion; {
 	case suspicion.isDiskSuspect && suspicion.LacksMarks:
 		return witnesses.hasMajority(owner, false, hasVouched)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -48,12 +49,26 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 		a.recordReplica(installed.record)
 	}
 	if hasVoted || installed != nil || len(message.Entries) > 0 {
+		if failpoint.IsEnabled("vote-before-fsync") {
+			for _, response := range message.Responses {
+				if response.GetType() == raftpb.MsgVoteResp && response.GetTo() != uint64(a.core.ID) {
+					a.outbox.transmitRaftMessage(response)
+				}
+			}
+		}
 		a.writer.addUpdate(update)
 	} else if a.unwrittenCount == 0 {
 		a.releaseResponses(message)
 		return
 	}
 	a.unwrittenCount++
+	if failpoint.IsEnabled("response-overtakes-earlier-write") && len(message.Entries) == 0 {
+		for _, response := range message.Responses {
+			if response.GetTo() != uint64(a.core.ID) {
+				a.outbox.sendRaftMessage(response)
+			}
+		}
+	}
 	term, startTime := a.core.GetTerm(), a.loop.GetTime()
 	a.writer.addCallback(func() {
 		if a.unwrittenCount--; installed != nil {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -51,6 +52,8 @@ func (m membership) planChange(requested []domain.ReplicaID, leader domain.Repli
 		colocated, _ := voters.partitionMembers(func(voter wire.ReplicaStatus) bool { return voter.ID.GetNode() == learner.ID.GetNode() })
 		switch {
 		case !learner.IsCaughtUp:
+		case failpoint.IsEnabled("promotion-before-removal"):
+			return membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID}
 		case len(colocated) > 0:
 			// Only one vote is missing at a time.
 			if len(voters) >= len(requested) && voters.keepsActiveQuorumWithout(colocated[0]) {

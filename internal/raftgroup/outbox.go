@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
@@ -51,7 +52,7 @@ func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
 
 // sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
 func (o *outbox) sendRaftMessage(message *raftpb.Message) {
-	if o.deferUntilTermIsDurable(message) || o.voteGate.withholdVote(message) {
+	if (!failpoint.IsEnabled("vote-request-before-durable-term") && o.deferUntilTermIsDurable(message)) || (!failpoint.IsEnabled("vote-without-attestation") && o.voteGate.withholdVote(message)) {
 		return
 	}
 	if message.GetType() == raftpb.MsgVoteResp && message.GetReject() && message.GetTerm() == o.core.GetTerm() {

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -74,6 +75,10 @@ type rebuilder struct {
 }
 
 func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
+	if failpoint.IsEnabled("damage-costs-the-disk") {
+		b.host.(*Host).reportDamage(cause)
+		return
+	}
 	b.reportCause(record.Shard, cause)
 	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
 	r.isPreserving = errors.Is(cause, errDiverged)

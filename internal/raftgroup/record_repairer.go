@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -174,7 +175,7 @@ func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairSt
 		return d.db.Set(key, fetched.intactValue)
 	}
 	switch {
-	case fetched.intactValue != nil:
+	case fetched.intactValue != nil && !failpoint.IsEnabled("altered-value-is-not-repaired"):
 		if r.runBetweenEntries(task, replaceRecord) {
 			return repairFinished
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -146,6 +147,9 @@ func (c *reconciler) isSourcePrefix(recovery *cluster.Recovery, id domain.Replic
 // compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless isSourcePrefix.
 func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
 	last, successor := c.host.describeLog(id, nil), state.FindShard(recovery.Successor)
+	if failpoint.IsEnabled("recovery-from-a-survivor-deletes-later-entries") && recovery.Source != 0 {
+		return deletionReply{IsRedundant: true}
+	}
 	if recovery.Source == 0 || successor == nil {
 		return deletionReply{IsForked: true}
 	}

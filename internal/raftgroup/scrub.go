@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -61,7 +62,7 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 		}
 		shouldCompare := startTime >= nextComparisonTime
 		for _, group := range s.host.ListGroups() {
-			if s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
+			if !failpoint.IsEnabled("no-scrub") && s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
 				group.comparer.requestComparison()
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -137,7 +138,7 @@ func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply
 	var records engine.SetEncoder
 	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, records.AddRecord)
 	reply.Batch, reply.Checksum = records.GetBytes(), computeEntryChecksum(records.GetBytes())
-	if view.hasRepairableRecord.Load() {
+	if view.hasRepairableRecord.Load() && !failpoint.IsEnabled("altered-value-enters-a-snapshot") {
 		*reply = chunkReply{IsRefused: true} // The next transfer sees the repaired record.
 	}
 	return err

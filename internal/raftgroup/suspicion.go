@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -77,6 +78,9 @@ func computeSuspicionID(evidence ...any) string {
 // suspectDisk makes all replicas suspect.
 func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
 	s.suspicionRecord = suspicionRecord{ID: id, LacksMarks: true, MayLackReplicas: true}
+	if failpoint.IsEnabled("copy-votes-at-once") {
+		replicas = nil
+	}
 	for _, replica := range replicas {
 		s.Replicas = append(s.Replicas, replica.ID)
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -47,12 +48,12 @@ func (v *voteGuard) addAnswer(from domain.ReplicaID, reply *positionReply) {
 	if !v.hasBounds {
 		v.term = max(v.term, reply.Term)
 	}
-	if len(v.voters) == 0 || len(v.listAbsentVoters()) > 0 {
+	if len(v.voters) == 0 || (len(v.listAbsentVoters()) > 0 && !failpoint.IsEnabled("copy-ignores-absent-voters")) {
 		return
 	}
 	var last wal.Position
 	for id, answer := range v.answers {
-		if slices.Contains(v.voters, id) && isAsRecent(answer.Last, last) {
+		if slices.Contains(v.voters, id) && isAsRecent(answer.Last, last) && !failpoint.IsEnabled("copy-votes-for-a-shorter-log") {
 			last = answer.Last
 		}
 	}

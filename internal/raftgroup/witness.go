@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -33,7 +34,7 @@ func (m *DurableLSN) Code(c *codec.Codec) {
 
 // isBehind reports whether the incarnation of m started without a write that other attests.
 func (m *DurableLSN) isBehind(other DurableLSN) bool {
-	return m.Disk == other.Disk && m.Incarnation != other.Incarnation && m.Start < other.Sequence
+	return m.Disk == other.Disk && !failpoint.IsEnabled("no-witness-check") && m.Incarnation != other.Incarnation && m.Start < other.Sequence
 }
 
 type markList struct {
@@ -198,6 +199,9 @@ func (w *witness) fetchMarks() {
 		query := &witnessQuery{IsNewWitness: w.suspicion.IsNewWitness, Coordinators: w.view.getCoordinators()}
 		w.loop.Call(node, query, witnessCallTimeout, func(message wire.Message, _ error) {
 			if reply, ok := message.(*witnessReply); ok {
+				if failpoint.IsEnabled("wiped-witness-counts-without-marks") {
+					reply.AllMarks = nil
+				}
 				for _, mark := range reply.AllMarks {
 					w.raiseMark(mark)
 				}

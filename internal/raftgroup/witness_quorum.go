@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // Witnesses are the nodes that store the marks of disks with which they may share no group.
@@ -92,7 +93,7 @@ func (w Witnesses) hasWriteQuorum(owner domain.NodeID, hasStored func(domain.Nod
 // hasReadQuorum reports whether the nodes of hasAnswered, which excludes owner, have every attested mark of its disk.
 func (w Witnesses) hasReadQuorum(owner domain.NodeID, hasAnswered func(domain.NodeID) bool) bool {
 	lacksQuorum := func(list storageWitnessList) bool { return !list.hasReadQuorum(hasAnswered) }
-	return w.hasMajority(owner, w.getStorageLists()[0].hasReadQuorum(hasAnswered) && !slices.ContainsFunc(w.pendingLists, lacksQuorum), hasAnswered)
+	return w.hasMajority(owner, (w.getStorageLists()[0].hasReadQuorum(hasAnswered) || failpoint.IsEnabled("coordinator-witnesses-itself")) && !slices.ContainsFunc(w.pendingLists, lacksQuorum), hasAnswered)
 }
 
 // hasMajority reports whether the nodes of isCounted, and owner if isOwnerCounted, are a majority of Coordinators.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
@@ -187,7 +188,7 @@ func (a *applier) prefetchKeys(writes []orderedWrite) {
 }
 
 func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {
-	if write.IsRetry {
+	if write.IsRetry && !failpoint.IsEnabled("no-deduplication") {
 		if isResolved, err := a.resolveRetry(writer, write, reply, result); isResolved || err != nil {
 			return err
 		}
@@ -195,6 +196,9 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	isOmitted, hasEffect, isSuperseded := false, false, a.applyUndoFloor(write, result)
 	previous, err := writer.GetLatestIf(write.Key, func(metadata domain.KeyValue, valueSize int) bool {
 		reply.Revision, reply.Succeeded = write.Revision, !isSuperseded && evaluateCompares(write.Compares, &metadata)
+		if failpoint.IsEnabled("expiry-ignores-revision") && write.RoutingVersion == anyRoutingVersion {
+			reply.Succeeded = !isSuperseded
+		}
 		hasEffect = reply.Succeeded && (write.Mutation == wire.MutationPut || write.Mutation == wire.MutationDelete && metadata.IsLive())
 		needsValue := result.needsReplyValue(write, reply) || hasEffect && result.hasEvents
 		isOmitted = needsValue && !result.previousValues.tryAddValue(valueSize)

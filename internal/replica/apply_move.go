@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -14,6 +15,9 @@ func (o *ownership) isMoveFinished(id domain.MoveID) bool { return id <= o.LastM
 
 // hasAppliedStep reports whether request would change nothing, now and in any later state.
 func (o *ownership) hasAppliedStep(request *wire.MoveRequest) bool {
+	if failpoint.IsEnabled("stale-unfence") && request.Step == wire.StepAbort && o.Move.Fence != 0 {
+		return false
+	}
 	if o.isMoveFinished(request.Move) {
 		return true
 	}
@@ -23,7 +27,7 @@ func (o *ownership) hasAppliedStep(request *wire.MoveRequest) bool {
 	case wire.StepFence:
 		return o.Move.ID == request.Move && o.Move.Fence != 0
 	case wire.StepConfirm:
-		return o.Move.ID == request.Move && request.Fence != 0 && o.Move.Progress.Through >= request.Fence
+		return o.Move.ID == request.Move && request.Fence != 0 && (o.Move.Progress.Through >= request.Fence || failpoint.IsEnabled("activation-before-confirmed-copy"))
 	default:
 		return false
 	}
@@ -49,7 +53,7 @@ func (s *state) isStepAllowed(request *wire.MoveRequest, revision domain.Revisio
 	case wire.StepRelease:
 		return isActive && s.Move.Fence != 0
 	case wire.StepAbort:
-		return isIdle || isActive
+		return isIdle || isActive || (failpoint.IsEnabled("stale-unfence") && s.Move.Fence != 0)
 	default:
 		return false
 	}

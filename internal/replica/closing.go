@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -132,7 +133,7 @@ func (r *replica) handleClosedNotice(_ eventloop.Caller, notice *closedNotice) {
 
 func (r *replica) adoptNotices() {
 	r.notices = slices.DeleteFunc(r.notices, func(notice closedNotice) bool {
-		if notice.Index <= r.group.GetAppliedIndex() {
+		if notice.Index <= r.group.GetAppliedIndex() || failpoint.IsEnabled("follower-closes-before-apply") {
 			r.closed = max(r.closed, notice.Revision)
 		}
 		return notice.Revision <= r.closed

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -21,7 +22,7 @@ func (s *state) canReadKey(key string, revision domain.Revision) bool {
 func (r *replica) checkDeletionVisibility(span keyspace.Span, revision domain.Revision) *wire.ScanReply {
 	s := &r.state.deletions
 	switch interval := s.findInterval(revision, span.Overlaps); {
-	case interval != nil:
+	case interval != nil && !failpoint.IsEnabled("scan-inside-range-deletion"):
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}, PreviousRevision: interval.After}
 	case !s.isFenced(span) || revision <= s.Active.Revision:
 		return nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -33,7 +34,7 @@ type lagState struct {
 // canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
 // a gap, for which the gateway reads the store.
 func (r *replica) canServeFeed(span keyspace.Span) bool {
-	return r.state.ownsSpan(span) && !r.state.isFenced(span) && !r.isIngesting()
+	return r.state.ownsSpan(span) && !r.state.isFenced(span) && (!r.isIngesting() || failpoint.IsEnabled("feed-spans-ingest"))
 }
 
 func (r *replica) isCurrent() bool {

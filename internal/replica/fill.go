@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -18,6 +19,9 @@ func (*sealFillCommand) Code(c *codec.Codec) { c.RequireVersion(codec.Version4, 
 func (*sealFillCommand) getKind() uint8 { return kindSealFill }
 
 func (*sealFillCommand) apply(a *applier, _ *mvcc.Writer, result *applyResult) error {
+	if failpoint.IsEnabled("only-gateway-checks-fill") {
+		return nil
+	}
 	spans := slices.Clone(a.state.Spans)
 	for index := range spans {
 		spans[index].RoutingVersion = max(spans[index].RoutingVersion, wire.FillRoutingVersion+1)

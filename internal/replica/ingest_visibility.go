@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -26,7 +27,7 @@ func (s *state) mayBeInIngest(catalog *cluster.State) bool {
 
 // canServeRead reports whether the state at the revision of a round has all of each ingest or none.
 func (r *replica) canServeRead(revision domain.Revision) bool {
-	return !r.isIngesting() && revision >= r.service.view.GetState().IngestRevision
+	return (!r.isIngesting() && revision >= r.service.view.GetState().IngestRevision) || failpoint.IsEnabled("read-ignores-ingest")
 }
 
 // checkScanVisibility returns StatusOK unless request could see a part of an ingest.
@@ -34,7 +35,7 @@ func (r *replica) checkScanVisibility(request *wire.ScanRequest) wire.Status {
 	// Closed is the IngestRevision of a client's gateway. A higher value than in the replica's view
 	// comes from the ingest's own verification, or from a gateway that has seen the finish.
 	switch catalog := r.service.view.GetState(); {
-	case catalog.IngestID >= r.state.IngestID && request.Closed > catalog.IngestRevision:
+	case (catalog.IngestID >= r.state.IngestID && request.Closed > catalog.IngestRevision) || failpoint.IsEnabled("scan-ignores-ingest"):
 		return wire.StatusOK
 	case r.isIngesting():
 		return wire.StatusBusy
@@ -50,7 +51,7 @@ func (r *replica) checkChangesVisibility(request *wire.ChangesRequest) wire.Stat
 	switch catalog := r.service.view.GetState(); {
 	case r.isIngesting():
 		return wire.StatusBusy
-	case request.CompactRevision < catalog.HistoryFloor && request.After < max(catalog.IngestRevision, catalog.HistoryFloor):
+	case request.CompactRevision < catalog.HistoryFloor && !failpoint.IsEnabled("only-gateway-checks-history-floor") && request.After < max(catalog.IngestRevision, catalog.HistoryFloor):
 		// The floor and the compaction revision rise together, so the gateway has not checked the floor.
 		return wire.StatusCompacted
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
@@ -84,7 +85,7 @@ func (l *leader) proposeStep(step moveStep, revision domain.Revision) bool {
 }
 
 func (l *leader) replyToStep(step moveStep, status wire.Status) {
-	if step.request.Step == wire.StepConfirm && l.state.Move.ID == step.request.Move && l.applier.verifier.hasAlteredRecords() {
+	if step.request.Step == wire.StepConfirm && l.state.Move.ID == step.request.Move && !failpoint.IsEnabled("altered-move-chunk-is-committed") && l.applier.verifier.hasAlteredRecords() {
 		status = wire.StatusBusy
 	}
 	reply := &wire.MoveReply{Header: l.group.GetHeader(status), IsFinished: l.state.isMoveFinished(step.request.Move)}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -156,7 +157,7 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*chunkExport,
 			err = export.continueScan(s.store, request.ScanBytes)
 		}
 		// Discarding resumes if the move ends while this read waits. That is no storage error.
-		if isCompacted = errors.Is(err, mvcc.ErrCompacted); isCompacted {
+		if isCompacted = errors.Is(err, mvcc.ErrCompacted) && !failpoint.IsEnabled("late-export-replaces-disk"); isCompacted {
 			return nil
 		}
 		return err

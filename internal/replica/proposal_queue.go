@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
@@ -37,7 +38,7 @@ func (q *proposalQueue) getElapsed() time.Duration { return q.loop.GetTime() + q
 // propose appends a command to the log. If it returns false, the command is in no log and done is
 // never called.
 func (q *proposalQueue) propose(body command, done func(*applyResult)) bool {
-	if q.hasResigned || q.hasAlteredVersion(body) {
+	if q.hasResigned || (!failpoint.IsEnabled("altered-move-chunk-is-committed") && q.hasAlteredVersion(body)) {
 		return false
 	}
 	entry := &logEntry{elapsed: q.getElapsed(), command: body, countsRecreations: true, addsKeyChecksums: q.loop.IsVersionActive(codec.Version5)}

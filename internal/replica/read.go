@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -26,7 +27,7 @@ func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) 
 func (l *leader) serveReads(reads []pendingRead, revision domain.Revision) (waiting []pendingRead) {
 	isVisible := l.canServeRead(revision)
 	for _, read := range reads {
-		if read.index > l.group.GetAppliedIndex() {
+		if read.index > l.group.GetAppliedIndex() && !failpoint.IsEnabled("read-overtakes-unapplied-write") {
 			waiting = append(waiting, read)
 		} else if !isVisible {
 			l.refuse(read.caller, wire.StatusBusy)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -94,7 +95,10 @@ func (c *readResponder) awaitKey(r *replica, key *wire.ReplicaReadKey) {
 func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 	closed := r.closed
 	revision := cmp.Or(c.reply.Revision, closed)
-	if !r.state.canReadKey(key.Key, revision) || !r.canServeRead(revision) {
+	if failpoint.IsEnabled("current-replaces-closed") {
+		closed = max(closed, r.service.sequencer.GetKnownRevision())
+	}
+	if (!r.state.canReadKey(key.Key, revision) && !(failpoint.IsEnabled("fenced-source-serves-copy") && r.state.findSpan(key.Key) != nil)) || !r.canServeRead(revision) {
 		c.addRefusal(key)
 		return
 	}

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -150,7 +152,7 @@ func (p *roundPipeline) canStartRound() bool {
 	if p.proposals.hasResigned || p.retryTimer.IsPending() {
 		return false
 	}
-	return !p.hasClaimedTerm || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
+	return (!failpoint.IsEnabled("first-round-writes") && !p.hasClaimedTerm) || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
 		p.demanded > max(p.allocated, *p.closed) || (len(p.rounds) <= 1 && p.leader.needsEveryRound()) ||
 		(len(p.queued.writes) > 0 && p.proposals.hasCapacity())
 }
@@ -163,7 +165,7 @@ func (p *roundPipeline) requestRound() {
 }
 
 func (p *roundPipeline) startRound() {
-	if p.hasMissedTick = p.allocating != nil; p.hasMissedTick {
+	if p.hasMissedTick = p.allocating != nil && !failpoint.IsEnabled("two-allocations-in-flight"); p.hasMissedTick {
 		return
 	}
 	p.isRequested = false
@@ -172,13 +174,16 @@ func (p *roundPipeline) startRound() {
 	}
 	started := &round{base: p.sequencer.GetKnownRevision(), stageTime: p.requestTime}
 	p.times.Queue.FinishStage(&started.stageTime, p.loop.GetTime())
-	if p.hasClaimedTerm {
+	if p.hasClaimedTerm || failpoint.IsEnabled("first-round-writes") {
 		started.requests = p.dequeueRequests()
 	}
 	writtenKeys := listDeclaredKeys(p.leader.getLayout(), started.writes)
 	for _, pending := range started.writes {
 		pending.roundTime = started.stageTime
 		p.leader.prefetchPreviousValue(pending.write.Key)
+	}
+	if failpoint.IsEnabled("leader-declares-nothing") && p.loop.ID%2 == 0 {
+		writtenKeys = nil
 	}
 	p.demanded, p.allocating = 0, started
 	claim := sequencer.Claim{Shard: p.group.Shard, Term: p.term}
@@ -196,10 +201,10 @@ func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) []sequencer.Key
 	for _, pending := range writes {
 		scope := layout.ParseScope(pending.write.Key)
 		hashes = append(hashes, sequencer.HashKey(pending.write.Key))
-		if scope.Namespace != previous.Namespace {
+		if scope.Namespace != previous.Namespace && !failpoint.IsEnabled("leader-declares-no-namespace") {
 			hashes = append(hashes, sequencer.HashKey(scope.Namespace))
 		}
-		if scope.Type != previous.Type {
+		if scope.Type != previous.Type && !failpoint.IsEnabled("leader-declares-no-type") {
 			hashes = append(hashes, sequencer.HashKey(scope.Type))
 		}
 		previous = scope
@@ -244,6 +249,9 @@ func (p *roundPipeline) proposeRound(current *round, revisions sequencer.Range) 
 	p.cleanup.continueCleanup(current.writes)
 	if len(current.writes) > 0 && p.trust.ConfirmsLeadership(revisions) {
 		current.precedingRevision, current.precedingIndex = revisions.GetRevision(0)-1, lastIndex
+	}
+	if failpoint.IsEnabled("feed-passes-unapplied-round") && current.precedingRevision > 0 {
+		current.precedingRevision++
 	}
 	current.writes, current.steps = nil, nil
 
@@ -301,6 +309,10 @@ func (p *roundPipeline) proposeWrites(attempts []*attempt, base domain.Revision,
 	body := &writesCommand{Writes: make([]orderedWrite, len(attempts))}
 	for index, pending := range attempts {
 		body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}
+		if failpoint.IsEnabled("re-proposed-revision") {
+			body.Writes[index].Revision = cmp.Or(pending.firstRevision.GetValue(), body.Writes[index].Revision)
+			pending.firstRevision.SetValue(body.Writes[index].Revision)
+		}
 	}
 	entryIndex, proposalTime := p.group.GetLastIndex()+1, p.loop.GetTime()
 	if !p.proposals.propose(body, func(result *applyResult) { p.finishWrites(attempts, entryIndex, proposalTime, result) }) {
@@ -330,7 +342,7 @@ func (p *roundPipeline) finishWrites(attempts []*attempt, entryIndex uint64, pro
 }
 
 func (p *roundPipeline) closeRounds() {
-	for len(p.rounds) > 0 && p.rounds[0].isConfirmed && p.rounds[0].index <= p.group.GetAppliedIndex() {
+	for len(p.rounds) > 0 && p.rounds[0].isConfirmed && (p.rounds[0].index <= p.group.GetAppliedIndex() || failpoint.IsEnabled("close-before-apply")) {
 		finished := p.rounds[0]
 		p.rounds[0], p.rounds = nil, p.rounds[1:]
 		*p.closed = max(*p.closed, finished.revision)

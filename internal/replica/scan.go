@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -113,6 +114,9 @@ func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision
 				releaseSlot()
 			})
 		})
+	}
+	if failpoint.IsEnabled("scan-before-close") {
+		revision = 0
 	}
 	if revision > r.closed && !r.isCurrent() {
 		r.refuse(caller, wire.StatusBusy)

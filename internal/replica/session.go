@@ -4,7 +4,9 @@ import (
 	"maps"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -23,6 +25,8 @@ type session struct {
 
 // attempt is a write that waits for a round or its result, or the record of that result.
 type attempt struct {
+	firstRevision failpoint.Value[domain.Revision]
+
 	write *wire.Write
 	// The leader's own delete has done instead of caller.
 	caller eventloop.Caller
@@ -53,7 +57,7 @@ func (t sessionTable) recordAttempt(request *wire.WriteRequest, now time.Duratio
 		t[request.Request.Session] = s
 	}
 	s.useTime, s.highest = now, max(s.highest, request.Attempt)
-	if s.forgetAttempts(request.OldestAttempt); request.Attempt < s.oldest {
+	if s.forgetAttempts(request.OldestAttempt); request.Attempt < s.oldest && !failpoint.IsEnabled("late-first-attempt") {
 		return nil, false
 	}
 	if known := s.attempts[request.Attempt]; known != nil {
@@ -73,7 +77,7 @@ func (t sessionTable) expireSessions(now time.Duration) {
 }
 
 func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest) {
-	if request.Term != l.term {
+	if request.Term != l.term && !failpoint.IsEnabled("attempt-of-another-term") {
 		l.refuse(caller, wire.StatusNotLeader)
 		return
 	}

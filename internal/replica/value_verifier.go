@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -24,7 +25,7 @@ type valueVerifier struct {
 }
 
 func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
-	if v.checksums.IsVersionIntact(version) {
+	if failpoint.IsEnabled("altered-value-is-served") || v.checksums.IsVersionIntact(version) {
 		return true
 	}
 	if v.repairer != nil {
@@ -45,7 +46,7 @@ func (v valueVerifier) verifyStoredVersions(versions []domain.StoredVersion) boo
 // verifyAppliedWrite withholds the reply and the event of a write whose entry was altered. If that happened in
 // the leader, only the gateway has the intact value, and its retry repairs all replicas.
 func (v valueVerifier) verifyAppliedWrite(writer *mvcc.Writer, write *wire.Write, reply *wire.WriteReply, result *applyResult) error {
-	if written := (domain.KeyValue{Key: write.Key, Value: write.Value, ModRevision: reply.Revision}); v.checksums.IsVersionIntact(&written) {
+	if written := (domain.KeyValue{Key: write.Key, Value: write.Value, ModRevision: reply.Revision}); failpoint.IsEnabled("altered-write-is-committed") || v.checksums.IsVersionIntact(&written) {
 		return nil
 	}
 	*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
@@ -81,7 +82,7 @@ func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
 	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
 		// The node may lack the catalog's ChecksumRevision, but the sequencer's reply has told it the format version.
 		isOutdated := payload.LacksChecksum(pending.write.Value) && l.loop.IsVersionActive(codec.Version4)
-		if version := (domain.KeyValue{Key: pending.write.Key, Value: pending.write.Value}); !isOutdated && l.proposals.verifyReceivedVersion(&version) {
+		if version := (domain.KeyValue{Key: pending.write.Key, Value: pending.write.Value}); !isOutdated && (failpoint.IsEnabled("altered-write-is-committed") || l.proposals.verifyReceivedVersion(&version)) {
 			return false
 		}
 		l.finishAttempt(pending, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // wayCount makes a boundSet fit one cache line.
@@ -38,6 +39,9 @@ func (t *boundTable) raiseBound(key KeyHash, bound domain.Revision) {
 		}
 	}
 	set.evictedBound = max(set.evictedBound, set.bounds[lowest])
+	if failpoint.IsEnabled("evicted-bound-forgotten") {
+		set.evictedBound = 0
+	}
 	set.keys[lowest], set.bounds[lowest] = key, bound
 }
 

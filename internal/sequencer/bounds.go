@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // A read of the sequencer can tell whether a replica's copy of a key is current.
@@ -59,6 +60,9 @@ func (c *Client) RaiseAllBounds(bound domain.Revision, done func()) {
 // replica that lacks an entry which was committed before the call.
 func (c *Client) AllocateBarrier(done func(domain.Revision)) {
 	c.Allocate(0, func(current Range) {
+		if failpoint.IsEnabled("range-deletion-raises-no-bound") {
+			current.Last = 0
+		}
 		barrier := waiter{count: 1, done: func(result Range) { done(result.Last) }}
 		c.startAllocation(&allocation{floor: current.Last, minBound: current.Last, count: 1, waiters: []waiter{barrier}})
 	})
@@ -75,6 +79,9 @@ func (c *Client) advanceToBound(current, bound domain.Revision) {
 
 func (a *allocation) recordBounds(index int, reply *allocateReply) {
 	if len(reply.Bounds) == len(a.readKeys) && reply.Counter > a.bounds[index].counter {
+		if failpoint.IsEnabled("bound-of-earlier-reply") && a.bounds[index].counter > 0 {
+			reply.Bounds = a.bounds[index].values
+		}
 		a.bounds[index] = reportedBounds{counter: reply.Counter, values: reply.Bounds}
 	}
 }
@@ -87,7 +94,7 @@ func (a *allocation) selectBounds(current domain.Revision) []domain.Revision {
 	for keyIndex := range bounds {
 		candidates = candidates[:0]
 		for _, reported := range a.bounds[:a.memberCount] {
-			if reported.counter >= current {
+			if reported.counter >= current || (failpoint.IsEnabled("bound-of-lower-counter") && reported.counter > 0) {
 				candidates = append(candidates, reported.values[keyIndex])
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // An allocation can confirm the caller's leadership, which saves the round trip to its followers.
@@ -66,7 +67,7 @@ func (t *Trust) AddMembers(result Range) {
 func (t *Trust) ConfirmsLeadership(result Range) bool {
 	count := 0
 	for index, member := range result.attestations {
-		if member != 0 && member == t.members[index] {
+		if member != 0 && (member == t.members[index] || (failpoint.IsEnabled("attestation-of-restarted-member") && t.members[index] != 0)) {
 			count++
 		}
 	}
@@ -81,7 +82,7 @@ func (m *Member) recordClaims(claims []Claim) (areCurrent bool) {
 	}
 	// A relay may combine the claims of two leaders of one shard, in either order.
 	for _, claim := range claims {
-		areCurrent = areCurrent && claim.Term == m.terms[claim.Shard]
+		areCurrent = areCurrent && (claim.Term == m.terms[claim.Shard] || failpoint.IsEnabled("attestation-ignores-term"))
 	}
 	return areCurrent
 }

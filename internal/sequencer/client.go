@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 )
 
@@ -325,6 +326,10 @@ func (c *Client) scheduleHedge(a *allocation, isOnlyCall bool) {
 
 // hedgeAllocation stops waiting for offers.
 func (c *Client) hedgeAllocation(a *allocation) {
+	if failpoint.IsEnabled("no-write-back") {
+		c.completeAllocation(a, a.findCandidate(), nil)
+		return
+	}
 	a.chosen = a.findCandidate()
 	a.hasIdleHedgeDelay = false
 	for index := range c.members {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -42,7 +43,7 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 		case !probeMajority(task, isCurrent, candidates):
 		case !current.IsSealed:
 			err = catalog.SealEpoch(task, current.Epoch)
-		case !stopMajority(task, isCurrent, current):
+		case !failpoint.IsEnabled("epoch-opens-without-stop") && !stopMajority(task, isCurrent, current):
 		default:
 			if err = catalog.OpenEpoch(task, current.Epoch); err == nil {
 				task.Loop.Logger.Info("sequencer epoch opened", "epoch", current.Epoch+1)

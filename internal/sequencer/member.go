@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 const catalogRetryDelay = 20 * time.Millisecond
@@ -116,6 +117,9 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 				if state.HasBounds {
 					// The first counter is at or above every bound of an earlier process or epoch.
 					m.bounds = &boundTable{sets: make([]boundSet, m.loop.Tuning.Sequencer.BoundSetCount), minBound: counter}
+					if failpoint.IsEnabled("member-starts-with-empty-bounds") {
+						m.bounds.minBound = 0
+					}
 				}
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
 			}
@@ -156,7 +160,7 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 // buildRefusal names no members after a recovery. A client then learns of an epoch only from a view, which
 // includes every recovery that preceded the epoch; see cluster.Recovery.
 func buildRefusal(state *cluster.State) *allocateRefusal {
-	if len(state.Recoveries) > 0 {
+	if len(state.Recoveries) > 0 && !failpoint.IsEnabled("refusal-names-members-after-recovery") {
 		return &allocateRefusal{Epoch: state.Sequencer.Epoch}
 	}
 	return &allocateRefusal{Epoch: state.Sequencer.Epoch, Members: listMemberNodes(state.Sequencer.Members)}

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -113,6 +114,9 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 	}
 	c.claims, c.writtenKeys = append(c.claims, request.Claims...), append(c.writtenKeys, request.WrittenKeys...)
 	// The floor is a result of the caller, and the base of the combined allocation must not be lower.
+	if failpoint.IsEnabled("relay-uses-own-floor") {
+		request.Floor = 0
+	}
 	c.knownRevision = max(c.knownRevision, request.Floor)
 	// The caller has waited for its tick.
 	c.triggerStart()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -45,7 +46,7 @@ func (s *State) HasPendingDeletion(shard domain.ShardID, span keyspace.Span) boo
 // IsDeletingSpan reports whether a read of span at revision must wait for a deletion.
 func (s *State) IsDeletingSpan(span keyspace.Span, revision domain.Revision) bool {
 	return slices.ContainsFunc(s.Deletions, func(d Deletion) bool {
-		return d.Phase != DeletionAborted && revision > d.Revision && d.Span.Overlaps(span) &&
+		return d.Phase != DeletionAborted && !failpoint.IsEnabled("recovered-shard-serves-deleted-keys") && revision > d.Revision && d.Span.Overlaps(span) &&
 			slices.ContainsFunc(s.Routing.Partition(d.Span.Intersect(span)), func(route keyspace.Route) bool { return slices.Contains(d.PendingShards, route.Shard) })
 	})
 }
@@ -53,7 +54,7 @@ func (s *State) IsDeletingSpan(span keyspace.Span, revision domain.Revision) boo
 // IsDeletingKey reports whether a point request for key must wait for a deletion. The owner of key enforces that too,
 // unless it was recovered from a replica without the fence. A view that routes to such a shard has the deletion.
 func (s *State) IsDeletingKey(key string) bool {
-	return len(s.Deletions) > 0 && s.IsDeletingSpan(keyspace.NewKeySpan(key), MaxRevision)
+	return len(s.Deletions) > 0 && !failpoint.IsEnabled("request-passes-deletion-fence") && s.IsDeletingSpan(keyspace.NewKeySpan(key), MaxRevision)
 }
 
 // IsMoveBlockedByDeletion reports whether move must wait for an earlier deletion. No later one can start before its end.

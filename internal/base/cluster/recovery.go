@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -82,7 +83,9 @@ func (s *State) GetRecoveryRevision(span keyspace.Span) (revision domain.Revisio
 
 // FindFill returns a recovery with IsFilling that has keys of span, or nil.
 func (s *State) FindFill(span keyspace.Span) *Recovery {
-	return s.findLastRecovery(func(r *Recovery) bool { return r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps) })
+	return s.findLastRecovery(func(r *Recovery) bool {
+		return r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps) && !failpoint.IsEnabled("clients-reach-a-filling-shard")
+	})
 }
 
 // FindShardFill returns a recovery with IsFilling that has keys of shard, or nil.

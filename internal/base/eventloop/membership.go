@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -55,6 +56,9 @@ func (m *Membership) ReportPeerCluster(peer domain.NodeID, clusterID uint64) {
 // wire.DiscoveryMessage with members. Only a driver calls it.
 func (l *Loop) DeliverFromCluster(from domain.NodeID, clusterID uint64, envelope wire.Envelope) bool {
 	ownID := l.GetClusterID()
+	if failpoint.IsEnabled("cluster-id-not-checked") && ownID != 0 {
+		clusterID = ownID
+	}
 	_, isDiscovery := envelope.Message.(wire.DiscoveryMessage)
 	if isDiscovery || clusterID != ownID {
 		l.ReportPeerCluster(from, clusterID)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // Verifier also refuses a value whose checksum is missing. IsIntact cannot, because zeroed memory is a valid
@@ -29,7 +30,7 @@ func (v *Verifier) IsVersionIntact(version *domain.KeyValue) bool {
 	}
 	if v != nil && LacksChecksum(version.Value) {
 		firstRevision := domain.Revision(v.firstRevision.Load())
-		return firstRevision == 0 || version.ModRevision < firstRevision
+		return firstRevision == 0 || failpoint.IsEnabled("zeroed-checksum-is-accepted") || version.ModRevision < firstRevision
 	}
 	return IsIntact(version.Key, version.Value)
 }

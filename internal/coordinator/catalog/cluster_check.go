@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -113,6 +114,9 @@ func (k *clusterCheck) probeNodes(task *eventloop.Task, nodes []domain.NodeID) {
 func (k *clusterCheck) followReferences() {
 	for _, node := range k.references {
 		clusterID := k.clusterIDs[node]
+		if failpoint.IsEnabled("first-coordinator-joined") {
+			k.loop.JoinCluster(clusterID)
+		}
 		isOnlyCoordinator := slices.Equal(k.coordinators, []domain.NodeID{k.loop.ID})
 		if !k.hasMajority(k.references, clusterID) || (len(k.listMembers(k.coordinators, clusterID)) == 0 && !isOnlyCoordinator) {
 			continue

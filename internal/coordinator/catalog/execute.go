@@ -8,7 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/net/health"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 const (
@@ -51,6 +53,14 @@ func (c *Client) AnnounceStop(task *eventloop.Task) {
 // StartMember implements sequencer.Catalog.
 func (c *Client) StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error) {
 	result, err := c.Execute(task, startMember{Epoch: epoch, Member: member})
+	if failpoint.IsEnabled("member-starts-from-peers") && err == nil && domain.Revision(result.Value) != c.view.GetState().Sequencer.Base {
+		counter := domain.Revision(result.Value)
+		task.Wait(func(resolve func()) {
+			c.loop.RunAfter(time.Second, resolve)
+			c.options.Sequencer.Allocate(0, func(current sequencer.Range) { counter = current.Last; resolve() })
+		})
+		return counter, nil
+	}
 	return domain.Revision(result.Value), err
 }
 

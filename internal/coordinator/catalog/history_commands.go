@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -98,7 +99,7 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrInvalid, "the ingest ID %x is not above %x", c.ID, c.Replaces)
 	case t.IngestID != c.ID && t.IngestID != c.Replaces:
 		return newError(ErrConflict, "another restore or import (ID %x) has started", t.IngestID)
-	case !t.IsIngesting && (t.IngestID == c.ID || c.IsResumption):
+	case !t.IsIngesting && (t.IngestID == c.ID || (c.IsResumption && !failpoint.IsEnabled("resumption-of-finished-restore"))):
 		return newError(ErrConflict, "restore or import %x has already finished, and its data is kept", t.IngestID)
 	case len(t.Deletions) > 0:
 		return newError(ErrConflict, "the range delete of %v is unfinished; wait for it", t.Deletions[0].Span)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -94,7 +95,7 @@ func (c PlannedReplacement) checkTransition(previous, next *cluster.State) error
 		return newError(ErrConflict, "the replicas of shard %d have changed since the plan", c.Shard)
 	case c.IsOptional && (shard.IsDraining || previous.IsIngesting || previous.FindActiveMove(c.Shard) != nil):
 		return newError(ErrConflict, "shard %d takes part in a removal, a move, a restore or an import", c.Shard)
-	case c.IsOptional && node != nil && node.Failures.Penalty.IsActive:
+	case c.IsOptional && node != nil && node.Failures.Penalty.IsActive && !failpoint.IsEnabled("crash-looping-node-receives-replicas"):
 		return newError(ErrConflict, "node %d has failed recently", c.Node)
 	}
 	return c.ReplaceReplica.checkTransition(previous, next)

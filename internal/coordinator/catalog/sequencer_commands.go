@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // raiseCeilingAbove leaves at least one step between revision and the ceiling.
@@ -108,6 +109,9 @@ func (c openEpoch) apply(t *transaction) error {
 		return newError(ErrConflict, "sequencer epoch %d is not the current sealed epoch", c.Previous)
 	}
 	base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())
+	if failpoint.IsEnabled("epoch-opens-below-ceiling") {
+		base = max(base-cluster.CeilingStep, 1)
+	}
 	if t.NeedsChecksumRevision() {
 		t.ChecksumRevision = base + 1
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
@@ -78,7 +79,7 @@ func (c *adminController) describeReplacement(shard domain.ShardID) admin.ShardR
 // a recovery in its view can pass on a late acknowledgement of the replaced shard.
 func (c *adminController) getGatewayProgress(state *cluster.State, version uint64) admin.Progress {
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) && c.nodes.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version {
+		if node.HasRole(cluster.RoleGateway) && c.nodes.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version && !failpoint.IsEnabled("recovery-ignores-stale-gateways") {
 			return admin.Progress{Remaining: fmt.Sprintf("gateway %d has not received catalog version %d", node.ID, version)}
 		}
 	}
@@ -155,6 +156,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	}
 	source := &wire.SurvivorReply{}
 	switch {
+	case failpoint.IsEnabled("recovery-of-a-healthy-shard"):
 	case c.groups.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
 		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
 	case request.IsEmpty:

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
@@ -180,7 +181,7 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 		return failure
 	}
 	prepareDuration := c.getStepDuration(startTime)
-	if len(source.Hidden) > 0 {
+	if len(source.Hidden) > 0 && !failpoint.IsEnabled("move-drops-hidden-intervals") {
 		request := &wire.DeletionRequest{Target: wire.Target{Shard: move.Destination}, Step: wire.DeletionInherit, Inherited: source.Hidden}
 		if status := c.Shards.CallLeader(task, request, c.outages.getRemainingTimeout(move.Destination)).GetHeader().Status; status != wire.StatusOK {
 			return &moveFailure{move.Destination, move.ID, fmt.Sprintf("answered the source's range deletions with %q", status)}

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -238,6 +239,9 @@ func (s Server) advanceSequencer(task *eventloop.Task, floor domain.Revision) (d
 	}
 	// Ingested versions were never declared, so every copy of a key from before them must become invalid.
 	bound := max(floor, s.allocateRevision(task, 0))
+	if failpoint.IsEnabled("ingest-declares-nothing") {
+		bound = 0
+	}
 	task.Wait(func(resolve func()) { s.Sequencer.RaiseAllBounds(bound, resolve) })
 	task.Wait(func(resolve func()) { s.Sequencer.Advance(floor, resolve) })
 	return s.allocateRevision(task, 1), nil

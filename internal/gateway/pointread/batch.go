@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -37,9 +38,12 @@ type read struct {
 // isReplicaReadCurrent reports whether the replica read is also the key's state at current.
 func (r *read) isReplicaReadCurrent(current, bound domain.Revision) bool {
 	version := r.reply.KeyValue.ModRevision
-	if !r.reply.KeyValue.IsLive() {
+	if !r.reply.KeyValue.IsLive() && !failpoint.IsEnabled("absent-key-has-no-version") {
 		// The key may have been deleted at any revision through closed.
 		version = r.closed
+	}
+	if failpoint.IsEnabled("copy-closed-at-bound") {
+		bound--
 	}
 	return version <= current && r.closed >= getMinClosed(current, bound)
 }
@@ -122,6 +126,9 @@ func (b *batch) hedgeReads() {
 
 func (b *batch) handleBounds(current domain.Revision, bounds []domain.Revision) {
 	b.current, b.bounds = current, bounds
+	if stale := b.reader.staleCopy.GetValue(); stale != nil {
+		b.applyStaleCopy(stale)
+	}
 	b.visitOpenReads(func(index int, open *read) {
 		if open.hasReplicaRead {
 			b.validateReplicaRead(index)
@@ -149,6 +156,9 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.ReplicaReadReply) {
 			}
 			b.passToLeader(open)
 		case reply.Revision != 0:
+			if failpoint.IsEnabled("reread-used-as-copy") {
+				b.reader.InjectStaleCopy(open.key, b.current, answer.KeyValue)
+			}
 			b.reader.statistics.RereadCount++
 			open.reply.KeyValue = answer.KeyValue
 			b.answerRead(open)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -42,6 +43,9 @@ func (r *largeReader) sendNextRequest(key string) {
 	timer := r.loop.RunAfter(maxCoalescingDelay, func() { r.sendNextRequest(key) })
 	r.leaders.Read(key, func(reply *wire.ReadReply) {
 		if timer.IsPending() {
+			if failpoint.IsEnabled("large-read-joins-earlier-request") {
+				callbacks, r.waiting[key] = append(callbacks, r.waiting[key]...), nil
+			}
 			timer.Stop()
 			r.sendNextRequest(key)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -54,6 +55,8 @@ type Statistics struct {
 
 // Reader collects the reads of one node into batches.
 type Reader struct {
+	staleCopy failpoint.Value[*read]
+
 	loop      *eventloop.Loop
 	view      *cluster.View
 	large     *largeReader

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -284,10 +285,10 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	missing := f.values.completeEvents(events)
 	h.statistics.CachedBytes += f.values.size
 	switch {
-	case missing > 0:
+	case missing > 0 && !failpoint.IsEnabled("omitted-previous-value-stays-empty"):
 		f.addGap(update.Through, missing)
 		events = nil
-	case update.After > f.through:
+	case update.After > f.through && !(failpoint.IsEnabled("feed-gap-ignored") && f.through > 0):
 		f.addGap(update.After, update.After)
 	}
 	f.publishEvents(events)

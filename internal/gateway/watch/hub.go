@@ -24,6 +24,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -223,7 +224,7 @@ func (h *Hub) handleState(state *cluster.State) {
 			t.visitWatchers((*watcher).handleIngest)
 		}
 	}
-	if cluster.AreRecoveriesNewer(state.Recoveries, previous.Recoveries) {
+	if cluster.AreRecoveriesNewer(state.Recoveries, previous.Recoveries) && !failpoint.IsEnabled("watch-survives-recovery") {
 		for _, t := range h.topics {
 			t.visitWatchers((*watcher).checkHistoryFloor)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
@@ -77,6 +78,9 @@ func (s *Stream) finishProgressRound() {
 	for _, w := range s.watchers {
 		w.isInProgressRound = false
 		lowest, highestSent = min(lowest, w.getReportablePosition()), max(highestSent, w.lastSentRevision)
+	}
+	if failpoint.IsEnabled("progress-overtakes-events") && len(s.watchers) > 0 {
+		s.sendProgress(NoWatchID, highestSent)
 	}
 	isShared := !round.isPerWatch && len(s.watchers) > 0 && lowest >= highestSent
 	if isShared {

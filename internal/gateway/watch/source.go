@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -84,7 +85,7 @@ func (s *source) appendEvent(run *eventRun, event sizedEvent) {
 func (s *source) addFeedEvent(event sizedEvent) {
 	t := s.topic
 	t.writes.byteCount += event.size
-	if event.revision > s.minEnd {
+	if event.revision > s.minEnd || failpoint.IsEnabled("feed-repeats-read-events") {
 		s.appendEvent(s.getRunBefore(len(s.gaps)), event)
 		t.hub.markChanged(t)
 	}
@@ -119,7 +120,7 @@ func (s *source) fillGap(g *gap, events []domain.Event, through domain.Revision)
 	for _, event := range events {
 		s.appendEvent(run, newSizedEvent(event))
 	}
-	if g.after = through; g.after >= g.through {
+	if g.after = through; g.after >= g.through || failpoint.IsEnabled("truncated-reply-closes-gap") {
 		run.events, run.size = append(run.events, g.following.events...), run.size+g.following.size
 		s.gaps = slices.Delete(s.gaps, index, index+1)
 	}
@@ -174,7 +175,9 @@ func (s *source) connect() {
 	h := s.topic.hub
 	f := h.openFeed(s.route)
 	// The data of a restore or an import has bypassed all feeds.
-	s.addGap(max(f.through, h.state.IngestRevision))
+	if !failpoint.IsEnabled("source-joins-feed-without-gap") {
+		s.addGap(max(f.through, h.state.IngestRevision))
+	}
 	s.feed, s.index, s.indexEntry = f, len(f.sources), f.sourceIndex.Insert(s.route.Span, s)
 	f.sources = append(f.sources, s)
 	if s.route == f.route {

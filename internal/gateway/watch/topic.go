@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -163,7 +164,9 @@ func (t *topic) getClosedRevision() domain.Revision {
 	}
 	closed := t.sources[0].getClosedRevision()
 	for _, s := range t.sources[1:] {
-		closed = min(closed, s.getClosedRevision())
+		if !failpoint.IsEnabled("merge-ignores-lagging-shard") {
+			closed = min(closed, s.getClosedRevision())
+		}
 	}
 	return closed
 }

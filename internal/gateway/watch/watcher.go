@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
@@ -134,7 +135,7 @@ func (w *watcher) resume() {
 		case !w.canSend():
 			w.awaitTurn()
 		case w.pace.needsCheck() && w.waitForPace():
-		case w.position < log.after:
+		case w.position < log.after && !failpoint.IsEnabled("watcher-stays-below-trimmed-log"):
 			w.moveTo(h.openTopic(w.Span, w.position))
 		default:
 			w.sendEvents(log.findIndexAfter(w.position))

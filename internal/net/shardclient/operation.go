@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -231,6 +232,9 @@ func (op *operation) send() {
 		}
 		op.callNumber++
 		if op.isSent = false; reply == nil {
+			if failpoint.IsEnabled("late-first-attempt") {
+				op.endAttempt(false)
+			}
 			op.retryAfter(op.retry.RecordFailure(path, err))
 		} else {
 			op.handleReply(reply)

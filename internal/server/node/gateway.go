@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
@@ -29,6 +30,9 @@ type gatewayShards struct {
 
 func (s gatewayShards) Write(write wire.Write, done func(*wire.WriteReply)) {
 	s.node.prefixes.observeWrite(s.node.Loop, s.node.View, write.Key)
+	if failpoint.IsEnabled("write-reply-used-as-copy") {
+		done = s.node.reader.InjectStaleCopyFromReply(write.Key, done)
+	}
 	s.Client.Write(write, done)
 }
 

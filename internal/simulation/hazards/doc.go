@@ -1,7 +1,7 @@
-// Package hazards tests the simulation: it plants known protocol errors in a copy of the production
-// code, one at a time, and requires the simulation to report each.
+// Package hazards tests the simulation: it enables known protocol errors in the production code, one
+// at a time, and requires the simulation to report each.
 //
-// The test builds kshard-sim once, with an overlay that holds all substitutions. An environment
-// variable selects the one that is active. The production sources stay unchanged. The race
-// detector would not reach that program, so builds with -race only compile it.
+// Each error is a failpoint (see package base/failpoint) with a row in table_test.go. The tests build
+// kshard-sim once, with all failpoints. The race detector would not reach that program, so builds with
+// -race only compare the table with the sources.
 package hazards

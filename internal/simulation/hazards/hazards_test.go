@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/simulation"
 )
 
@@ -30,18 +32,30 @@ var (
 	summaryPattern   = regexp.MustCompile(`(\d+) of \d+ seeds, (\d+) failed.*\n(Error: .*\n)?$`)
 )
 
+func (h hazard) formatEnvironmentEntry() string {
+	return failpoint.EnvironmentVariable + "=" + h.name + "," + h.prerequisite
+}
+
+// buildProgram returns the path of a binary of packagePath that contains every failpoint.
+func buildProgram(t *testing.T, packagePath string, goArguments ...string) string {
+	program := filepath.Join(t.TempDir(), "kshard-sim")
+	output, err := exec.CommandContext(t.Context(), "go", append(goArguments, "-tags", "failpoints", "-o", program, packagePath)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}
+
 func runSimulator(t *testing.T, program string, planted hazard, seedCount, workerCount int) (string, error) {
 	command := exec.CommandContext(t.Context(), program, "run", "--seeds", fmt.Sprint(seedCount), "--max-failures", fmt.Sprint(*failureCount))
 	if !*usesAllFaults {
 		command.Args = append(command.Args, "--fault", planted.fault)
 	}
-	command.Env = append(os.Environ(), hazardVariable+"="+planted.name, fmt.Sprint("GOMAXPROCS=", workerCount))
+	command.Env = append(os.Environ(), planted.formatEnvironmentEntry(), fmt.Sprint("GOMAXPROCS=", workerCount))
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
 func TestSimulationCatchesHazards(t *testing.T) {
-	program := buildSimulator(t)
+	program := buildProgram(t, "../../../cmd/kshard-sim", "build")
 	output, err := runSimulator(t, program, hazard{}, 20, runtime.GOMAXPROCS(0))
 	require.NoError(t, err, "the simulation fails without a hazard:\n%s", output)
 	for _, planted := range hazards {
@@ -57,7 +71,7 @@ func TestSimulationCatchesHazards(t *testing.T) {
 			violation, summary := violationPattern.FindStringSubmatch(output), summaryPattern.FindStringSubmatch(output)
 			require.NotNil(t, violation, "not caught:\n%s", output)
 			require.NotNil(t, summary, output)
-			// A substitution that merely breaks the program proves nothing about the checks.
+			// A failpoint that merely breaks the program proves nothing about the checks.
 			require.NotContains(t, []string{simulation.RulePanic, simulation.RuleTraffic}, violation[1], output)
 			t.Logf("%s of %s seeds failed; %.200s", summary[2], summary[1], violation[0])
 		})
@@ -74,7 +88,7 @@ func TestScenariosCatchHazards(t *testing.T) {
 			t.Parallel()
 			for seed := 1; seed <= initialSeedCount; seed += 2 {
 				command := exec.CommandContext(t.Context(), program, "-test.run", fmt.Sprintf("^%s$/^%d$", planted.test, seed))
-				command.Env = append(os.Environ(), hazardVariable+"="+planted.name)
+				command.Env = append(os.Environ(), planted.formatEnvironmentEntry())
 				output, err := command.CombinedOutput()
 				// A hazard can stall a seed before its check. That is no catch, so a later seed must show the violation.
 				if err != nil && !strings.Contains(string(output), fmt.Sprintf("seed %d: liveness: ", seed)) {

@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/rovana-cloud/kshard/internal/storage/engine"
+import (
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
 
 const (
 	// At hashesPerWord, about one absent key in a hundred passes a filter.
@@ -38,7 +41,7 @@ func (o *omittedKeys) addHash(hash uint64, entryCount int, maxSize int64) {
 }
 
 func (o *omittedKeys) mayContainHash(hash uint64) bool {
-	return o.addedCount > 0 && (len(o.filter) == 0 || o.filter.MayContainHash(hash))
+	return o.addedCount > 0 && !failpoint.IsEnabled("cache-forgets-evicted-keys") && (len(o.filter) == 0 || o.filter.MayContainHash(hash))
 }
 
 // isSaturated reports whether a new load would exclude more absent keys. At least half of the added keys are newer

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -184,7 +185,7 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 		return compacted, nil
 	}
 	// Changes are discarded in order, so a key with a version at or below after has all later ones.
-	if after < stored.rootMark.Highest && (!isKey || !versions.seekVersion(span.Start, after)) {
+	if after < stored.rootMark.Highest && !failpoint.IsEnabled("watch-skips-discarded-events") && (!isKey || !versions.seekVersion(span.Start, after)) {
 		if discarded, err := v.findDiscardedInSpan(&stored, s.layout, span); err != nil || after < discarded {
 			return compacted, err
 		}

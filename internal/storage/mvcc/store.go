@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -84,6 +85,9 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.summaries.publishBlocks(&s.blocks)
 	s.cache = cmp.Or(options.Cache, &Cache{}).addPartitions()
 	db.SetBulkReads(s.cache.cache.hasCapacity())
+	if failpoint.IsEnabled("cache-answers-absence-before-its-load") {
+		s.finishLoad()
+	}
 	if !s.state.isStored {
 		s.finishLoad()
 	}

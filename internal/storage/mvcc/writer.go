@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -283,7 +284,7 @@ func (w *Writer) Commit() error {
 }
 
 func (w *Writer) updateCache() {
-	if s := w.store; w.clearedSpan != nil {
+	if s := w.store; w.clearedSpan != nil && !failpoint.IsEnabled("cache-keeps-cleared-span") {
 		s.cache.invalidateSpan(*w.clearedSpan)
 	}
 	for index := range w.pending {

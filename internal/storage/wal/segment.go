@@ -10,6 +10,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 const (
@@ -50,6 +52,9 @@ func (s *segment) writeDurably(data []byte, segmentSize int64) error {
 			}
 			s.fileSize += fillSize
 		}
+	}
+	if failpoint.IsEnabled("acknowledgement-before-fsync") && s.length > 0 {
+		return nil
 	}
 	return s.file.SyncData()
 }

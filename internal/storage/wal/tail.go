@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // LostTailKey has a value once Open has found that the log lacks records at its end which were durable,
@@ -41,7 +43,7 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32, hints []hint) e
 		}
 	}
 	metadata := &record{firstSequence: firstSequence, updates: l.buildCommitUpdates(hints[1:])}
-	if isBeforeEndHint(active, hints[0]) || hasLaterRecord || rest.isDamaged() {
+	if (isBeforeEndHint(active, hints[0]) && !failpoint.IsEnabled("damaged-tail-counts-as-torn")) || hasLaterRecord || rest.isDamaged() {
 		description := fmt.Appendf(nil, "segment %s lacks durable records from offset %d", formatFileName(active.sequence, segmentSuffix), active.length)
 		metadata.values = []valueRecord{{key: LostTailKey, value: description}}
 	}
@@ -53,6 +55,11 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32, hints []hint) e
 
 func (l *Log) replaceActiveSegment(contents []byte) error {
 	old := l.getActiveSegment()
+	if failpoint.IsEnabled("log-is-synced-but-not-rewritten") {
+		err := old.writeDurably(contents[old.length:], 0)
+		old.length = int64(len(contents))
+		return err
+	}
 	l.segments = l.segments[:len(l.segments)-1]
 	if err := errors.Join(old.file.Close(), l.installSegment(old.segmentID, contents)); err != nil {
 		return err
@@ -90,11 +97,14 @@ func (t tail) getStatedLength() int { return int(binary.LittleEndian.Uint32(t.da
 // a power loss, which may have undone the last hints. A zeroed sector then passes for an unwritten
 // one, and so does, in a recycled file, damage of more than one bit in a record of several sectors.
 func (t tail) isDamaged() bool {
-	if len(t.data) < t.getHeaderSize() {
+	if len(t.data) < t.getHeaderSize() || failpoint.IsEnabled("damaged-tail-counts-as-torn") {
 		return false
 	}
 	length := t.getStatedLength()
 	hasAddress := hasRecordAddress(t.data, t.segmentID, t.offset)
+	if failpoint.IsEnabled("torn-tail-counts-as-damaged") {
+		return hasAddress
+	}
 	if !hasAddress || length < t.getHeaderSize() {
 		length = t.getHeaderSize()
 	}

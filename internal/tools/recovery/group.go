@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -107,6 +108,9 @@ func (g *group) listClaims(previous *cluster.State) []claim {
 		owned.kind = claimMovingOwner
 	}
 	copied := claim{g.id, g.best.StoredSpans, g.best.LastMove, claimCopy}
+	if failpoint.IsEnabled("unreleased-source-outranks-later-copy") {
+		copied.move = 0
+	}
 	return []claim{owned, copied}
 }
 

@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
 // correlationWindow is the longest gap between two failures for which an optional move assumes that the
@@ -28,7 +30,7 @@ func canReceiveMove(members []Node, candidate Node, addsRedundancy bool) bool {
 	if addsRedundancy {
 		maxGap = 0
 	}
-	return !candidate.Penalty.IsActive && keepsMajority(members, candidate, maxGap)
+	return (!candidate.Penalty.IsActive && keepsMajority(members, candidate, maxGap)) || failpoint.IsEnabled("crash-looping-node-receives-replicas")
 }
 
 // Cause is the reason why a replica must leave its node.
