@@ -45,8 +45,6 @@ type Cluster struct {
 	timeout   time.Duration
 	// client uses the etcd API of the same gateways.
 	client *Etcd
-	// undoFormat follows an activation after Connect.
-	undoFormat *undoFormat
 }
 
 // Connect reads the cluster's metadata through gateways, retrying for timeout.
@@ -54,13 +52,15 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 	etcdClient, connection := clientv3.NewCtxClient(ctx), gateways.GetEtcdConnection()
 	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
 	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
-	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}, undoFormat: &undoFormat{}}
+	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
 	var reply ingest.Reply
 	connectContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := c.invokeGateway(connectContext, ingest.Request{Operation: ingest.Describe}, &reply)
 	if err == nil && (reply.State == nil || len(reply.State.Routing) == 0) {
 		err = errors.New("the gateway sent no routing table")
+	} else if err == nil && reply.State.GetFormatVersion() < codec.MinActiveVersion {
+		err = fmt.Errorf("the cluster has format version %d, but this program needs version %d; use the kshard program that the cluster runs", reply.State.GetFormatVersion(), codec.MinActiveVersion)
 	}
 	if err != nil {
 		c.Close()
@@ -105,7 +105,7 @@ func (c *Cluster) callController(ctx context.Context, method string, body, resul
 
 // readPages returns the pages that request selects, from the start of the key space.
 func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
-	request.AcceptsChecksums = c.state.GetFormatVersion() >= codec.Version4
+	request.AcceptsChecksums = true
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for {
 			reply, err := c.callGateway(ctx, request)

@@ -42,8 +42,6 @@ type Etcd struct {
 	watchGeneration atomic.Int64
 	// leaseExpiries caches when each lease ends, by the local monotonic clock.
 	leaseExpiries map[int64]time.Time
-	// firstExpiries, unless nil, keeps the first value that leaseExpiries had for each lease.
-	firstExpiries map[int64]time.Time
 }
 
 // newEtcd sends no request.

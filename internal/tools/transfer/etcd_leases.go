@@ -51,9 +51,6 @@ func (e *Etcd) addDeadlines(ctx context.Context, versions []domain.KeyValue) err
 				clear(e.leaseExpiries)
 			}
 			e.leaseExpiries[version.Lease] = expiry.latest
-			if _, exists := e.firstExpiries[version.Lease]; !exists && e.firstExpiries != nil {
-				e.firstExpiries[version.Lease] = expiry.latest
-			}
 		}
 		version.Deadline = max(time.Until(e.leaseExpiries[version.Lease]), 1)
 	}

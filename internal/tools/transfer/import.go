@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -38,7 +37,7 @@ type importer struct {
 	ImportOptions
 	source *Etcd
 	target *Cluster
-	// targetState is the result of the last refreshTargetState. The operator may change the settings and the format version.
+	// targetState is the result of the last refreshTargetState. The operator may change the settings.
 	targetState *cluster.State
 	reporter    Reporter
 	id          uint64
@@ -91,9 +90,6 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	}
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
-	}
-	if c.state.GetFormatVersion() < codec.Version5 {
-		source.firstExpiries = map[int64]time.Time{}
 	}
 	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -31,8 +30,7 @@ type leasedKey struct {
 	lease       int64
 	expiry      time.Time
 	// clockLag is the part of expiry that addClockLags has inferred from another key. It must hide no early deadline.
-	clockLag    time.Duration
-	isCorrected bool
+	clockLag time.Duration
 	// mayBeLate is true if the call with the last correction took over deadlineTolerance. Its TTL counts from its arrival.
 	mayBeLate bool
 }
@@ -118,8 +116,7 @@ func (i *importer) addClockLags(ctx context.Context) error {
 	return nil
 }
 
-// storeDeadlines corrects those of i.leasedKeys that differ from expiries. That needs codec.Version5. Before it,
-// a late deadline stays, and an early one delays the cut-over.
+// storeDeadlines corrects those of i.leasedKeys that differ from expiries.
 func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiryBounds) error {
 	if len(i.leasedKeys) == 0 {
 		return nil
@@ -127,17 +124,8 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 	if err := i.refreshTargetState(ctx); err != nil {
 		return err
 	}
-	if i.targetState.GetFormatVersion() >= codec.Version5 {
-		if err := i.addClockLags(ctx); err != nil {
-			return err
-		}
-	}
-	isEarly := func(key string) bool {
-		stored := i.leasedKeys[key]
-		earliest := expiries[stored.lease].earliest
-		// During an ingest, a leader of v0.4.0 reports a TTL as of its last log entry, so stored.expiry can be too late.
-		firstExpiry, exists := i.source.firstExpiries[stored.lease]
-		return stored.expiry.Add(-stored.clockLag).Before(earliest) || (exists && !stored.isCorrected && firstExpiry.Add(clockTolerance).Before(earliest))
+	if err := i.addClockLags(ctx); err != nil {
+		return err
 	}
 	var keys []string
 	for key, stored := range i.leasedKeys {
@@ -145,22 +133,14 @@ func (i *importer) storeDeadlines(ctx context.Context, expiries map[int64]expiry
 		if expiry.isRevoked {
 			return fmt.Errorf("etcd has key %q, but not its lease %x; delete the key or write it again", key, stored.lease)
 		}
-		if isEarly(key) || stored.mayBeLate || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
+		if stored.expiry.Add(-stored.clockLag).Before(expiry.earliest) || stored.mayBeLate || stored.expiry.After(expiry.latest.Add(deadlineTolerance)) {
 			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)
-	if version := i.targetState.GetFormatVersion(); version < codec.Version5 {
-		if index := slices.IndexFunc(keys, isEarly); index >= 0 {
-			return fmt.Errorf("%w because key %q would expire before its lease, which format version %d cannot correct; "+
-				"if all nodes run this release, run `kshard finish-upgrade`; otherwise interrupt the import, start the API servers on etcd, "+
-				"run `kshard import --abort`, finish the upgrade and repeat the import", errCutoverDelayed, keys[index], version)
-		}
-		return nil
-	}
 	for _, key := range keys {
 		stored := i.leasedKeys[key]
-		stored.expiry, stored.clockLag, stored.isCorrected = expiries[stored.lease].latest, 0, true
+		stored.expiry, stored.clockLag = expiries[stored.lease].latest, 0
 		i.leasedKeys[key] = stored
 	}
 	return i.sendDeadlines(ctx, keys)

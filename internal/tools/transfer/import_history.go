@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -36,7 +35,7 @@ func (i *importer) limitHistory(ctx context.Context) error {
 	if floor-1 <= i.discardedRevision {
 		return nil
 	}
-	if err := i.refreshTargetState(ctx); err != nil || i.targetState.GetFormatVersion() < codec.Version5 || i.targetState.Settings != settings {
+	if err := i.refreshTargetState(ctx); err != nil || i.targetState.Settings != settings {
 		return err
 	}
 	i.historyFloor, i.discardedRevision = max(i.historyFloor, floor), floor-1

@@ -262,7 +262,7 @@ func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease
 		if err := m.reserveAllocations(ctx, m.parseAllocations(object)); err != nil {
 			return "", result, err
 		}
-		response, err := m.cluster.putIfUnchanged(ctx, object, lease, current.ModRevision, readRevision)
+		response, err := m.cluster.putIfUnchanged(ctx, object, lease, readRevision)
 		if err != nil {
 			return "", result, err
 		} else if response.Succeeded {

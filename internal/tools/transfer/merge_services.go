@@ -104,7 +104,7 @@ func (m *merger) reserveAllocations(ctx context.Context, allocations []string) e
 		var isChanged bool
 		if bitmap.Value, isChanged = kubeobject.AddAllocations(bitmap.Value, allocations); !isChanged {
 			keys = keys[1:]
-		} else if _, err := m.cluster.putIfUnchanged(ctx, &bitmap, clientv3.NoLease, bitmap.ModRevision, readRevision); err != nil {
+		} else if _, err := m.cluster.putIfUnchanged(ctx, &bitmap, clientv3.NoLease, readRevision); err != nil {
 			return fmt.Errorf("update key %q: %w", bitmap.Key, err)
 		}
 	}

@@ -41,6 +41,7 @@ func (ingestCodec) Unmarshal(data []byte, request any) error {
 
 // connectToFakeGateway describes state at revision 100, and passes all other calls to handleCall.
 func connectToFakeGateway(t *testing.T, state cluster.State, handleCall func(*ingest.Request) (ingest.Reply, error)) *Cluster {
+	state.FormatVersion = codec.Version5
 	server := grpc.NewServer(grpc.ForceServerCodec(ingestCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		if method, _ := grpc.MethodFromServerStream(stream); method == pb.Cluster_MemberList_FullMethodName {
 			return stream.SendMsg(&pb.MemberListResponse{Header: &pb.ResponseHeader{ClusterId: state.ClusterID}})

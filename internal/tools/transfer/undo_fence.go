@@ -6,11 +6,29 @@ import (
 	"math"
 	"sync/atomic"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
+
+// newLastChangeCompare returns the condition that the last change of key is below limit.
+func newLastChangeCompare(key string, limit domain.Revision) clientv3.Cmp {
+	condition := clientv3.Compare(clientv3.ModRevision(key), "<", int64(limit))
+	condition.GetCompare().Target = pb.Compare_CompareTarget(wire.CompareLastChange)
+	return condition
+}
+
+// putIfUnchanged writes object unless its key has changed since a read at readRevision. The shard evaluates the
+// condition, so after any change of the key, no delayed copy of the request can apply. A comparison of the mod revision
+// would not ensure that, because zero recurs after each deletion. Gateways exempt the condition from their size limit.
+func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, readRevision domain.Revision) (*clientv3.TxnResponse, error) {
+	put := clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))
+	return callEtcd(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return c.client.client.Txn(ctx).If(newLastChangeCompare(object.Key, readRevision+1)).Then(put).Commit()
+	})
+}
 
 // undoFence protects the keys that an undo does not write from the delayed writes of earlier commands. A key that it
 // writes is protected by the condition of putIfUnchanged. It is safe for concurrent use.
@@ -21,11 +39,8 @@ type undoFence struct {
 }
 
 // fenceKey makes the owner of key refuse each putIfUnchanged whose read preceded the command. If isReadValid is false,
-// one may have applied since the caller read key. Before codec.Version5 it does nothing.
+// one may have applied since the caller read key.
 func (f *undoFence) fenceKey(ctx context.Context, cluster *Cluster, key string, readRevision domain.Revision) (isReadValid bool, err error) {
-	if version, err := cluster.readUndoFormatVersion(ctx); err != nil || version < codec.Version5 {
-		return err == nil, err
-	}
 	floor := domain.Revision(cmp.Or(f.revision.Load(), math.MaxInt64))
 	response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return cluster.client.client.Txn(ctx).If(newLastChangeCompare(key, floor)).Commit()
