@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
 	"github.com/rovana-cloud/kshard/internal/tools/devcluster"
@@ -120,6 +121,7 @@ func (d *devFlags) listNodeFlags(nodeCount int) []string {
 // applyToFile sets up a new file. In an existing one it changes only what the command line names.
 func (d *devFlags) applyToFile(file *config.File) error {
 	isNew, settings, requested := len(file.Nodes) == 0, &file.Settings, d.requested.Settings
+	requested.KeyPrefix = keyspace.ParsePrefix(requested.KeyPrefix)
 	if isNew {
 		file.ShardCount, file.ReplicaCount, file.Settings = d.requested.ShardCount, d.requested.ReplicaCount, requested
 		if !d.set.Changed("storage-nodes") {

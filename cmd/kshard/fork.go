@@ -55,12 +55,12 @@ func newForkExportCommand() *cobra.Command {
 	}
 	keyPrefix := command.Flags().String("key-prefix", keyspace.DefaultPrefix, "the cluster's key_prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		reader, err := replica.OpenOfflineReader(arguments[0], *keyPrefix)
+		reader, err := replica.OpenOfflineReader(arguments[0], keyspace.ParsePrefix(*keyPrefix))
 		if err != nil {
 			return err
 		}
 		reporter := newTransferReporter(command)
-		result, err := transfer.ExportReplica(command.Context(), arguments[1], *keyPrefix, reader.Revision, reader.ReadObjects(), reporter)
+		result, err := transfer.ExportReplica(command.Context(), arguments[1], keyspace.ParsePrefix(*keyPrefix), reader.Revision, reader.ReadObjects(), reporter)
 		return reporter.printResult("saved", result, errors.Join(err, reader.Close()))
 	}
 	return command

@@ -8,6 +8,11 @@ const DefaultPrefix = "/registry"
 // CompactionKey is the key on which API servers elect the one that compacts.
 const CompactionKey = "compact_rev_key"
 
+// ParsePrefix returns the Layout.Prefix of an API server whose --etcd-prefix is flagValue. It is empty for "/".
+func ParsePrefix(flagValue string) string {
+	return strings.TrimRight("/"+strings.TrimPrefix(flagValue, "/"), "/")
+}
+
 // Layout parses the keys that kube-apiserver writes under Prefix, which has no trailing slash.
 type Layout struct {
 	Prefix string

@@ -13,10 +13,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// startClusterInZones starts one storage node for each of zones. The other nodes have no zone.
+// startClusterInZones starts one storage node for each of zones. Each other node is a failure domain of its own.
 func startClusterInZones(t *testing.T, shardCount int, zones ...string) *testCluster {
 	c := newCluster(t, shardCount, len(zones))
 	for index, zone := range append(make([]string, firstStorageID-1), zones...) {
+		if zone == "" && zones[0] != "" {
+			zone = fmt.Sprint("other-", index)
+		}
 		c.options.Nodes[index].Zone = zone
 	}
 	c.startAllNodes()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -35,6 +36,26 @@ func (r *statusReporter) listPlacementProblems(state *cluster.State, types []adm
 				Description: description, AffectedTypes: listAffectedTypes(state, types, listHostedShards(state, node.ID)...), IsAdvisory: true,
 			})
 		}
+	}
+	return problems
+}
+
+// listZoneProblems describes why the registered zones may differ from the real ones. Nodes can start from different cluster files.
+func listZoneProblems(state *cluster.State) (problems []admin.Problem) {
+	if err := cluster.CheckZoneSpelling(state.Nodes); err != nil {
+		problems = append(problems, admin.Problem{IsAdvisory: true, Description: err.Error()})
+	}
+	var nodesWithoutZone []domain.NodeID
+	hasZones := false
+	for _, node := range state.Nodes {
+		hasZones = hasZones || node.Zone != ""
+		if node.Zone == "" && node.Disk != 0 {
+			nodesWithoutZone = append(nodesWithoutZone, node.ID)
+		}
+	}
+	if hasZones && len(nodesWithoutZone) > 0 {
+		problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
+			"nodes %v have no zone although others do, so a shard may depend on one zone; set their zone in the cluster file, and restart them", nodesWithoutZone)})
 	}
 	return problems
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
@@ -31,7 +32,9 @@ type File struct {
 	ShardCount   int      `yaml:"shards"`
 	ReplicaCount int      `yaml:"replicas"`
 	Settings     Settings `yaml:"settings"`
-	Nodes        []Node   `yaml:"nodes"`
+	// Zones, unless empty, lists the valid values of Node.Zone.
+	Zones []string `yaml:"zones,flow,omitempty"`
+	Nodes []Node   `yaml:"nodes"`
 }
 
 // Settings are the options that all nodes share.
@@ -110,7 +113,7 @@ func Parse(data []byte) (*File, error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("%w; the file must be plain YAML, indented with ordinary spaces and no tabs", err)
+			return nil, explainSyntaxError(data, err)
 		}
 		if root := document.Content[0]; root.ShortTag() == nullTag {
 			continue
@@ -126,6 +129,7 @@ func Parse(data []byte) (*File, error) {
 	if err := decodeStrictly(content, file); err != nil {
 		return nil, err
 	}
+	file.Settings.KeyPrefix = keyspace.ParsePrefix(file.Settings.KeyPrefix)
 	if err := file.Validate(); err != nil {
 		return nil, err
 	}

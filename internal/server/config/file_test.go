@@ -53,7 +53,11 @@ func TestParseNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expectedError string }{
 		{sampleFile, "# nothing", "the file is empty"},
 		{sampleFile, sampleFile + "---\nname: b", "line 17: a second YAML document"},
-		{"  balancer", "\tbalancer", "no tabs"},
+		{"  balancer", "\tbalancer", "line 6: indent with ordinary spaces and no tabs"},
+		{`"[fd00::1]:2380"`, "[fd00::1]:2380", "line 14: put the IPv6 address in quotes"},
+		{"[gateway]", "[gateway]\n    zone: A", `node 1 has zone "a", and node 2 has zone "A"`},
+		{"name: test", "name: test\nzones: [b]", `node 1: zone is "a"`},
+		{"name: test", "name: test\nzones: [a]", `node 2: zone is ""`},
 		{"name: test", "", `name is ""`},
 		{"name: test", "name: test\nversion: 2", "version is 2"},
 		{"shards: 2", "shard: 2", `line 2: unknown field "shard"`},
@@ -65,7 +69,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"replicas: 1", "replicas: 2", "use 1, 3 or 5"},
 		{"replicas: 1", "replicas: 3", "1 nodes have the role storage"},
 		{"min_retention: 0", "min_retention: 30", "line 5: min_retention must be a duration with a unit"},
-		{"min_retention: 0", "key_prefix: /registry/", "no trailing one"},
+		{"min_retention: 0", "key_prefix: /my registry", "without spaces"},
 		{"balancer: false", "balancer: maybe", "true or false"},
 		{"id: 2", "id: 1", "element 2 of nodes has id 1"},
 		{"id: 2", "id: 4294967298", "id must be a decimal integer in range"},
@@ -80,6 +84,14 @@ func TestParseNamesTheCause(t *testing.T) {
 	} {
 		_, err := Parse([]byte(strings.Replace(sampleFile, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expectedError, test.replacement)
+	}
+}
+
+func TestParseReadsTheKeyPrefixAsAnAPIServerDoes(t *testing.T) {
+	for text, expected := range map[string]string{"/": "", `""`: "", "registry": "/registry", "/a/b/": "/a/b"} {
+		file, err := Parse([]byte(strings.Replace(sampleFile, "min_retention: 0", "key_prefix: "+text, 1)))
+		require.NoError(t, err)
+		require.Equal(t, expected, file.Settings.KeyPrefix)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -59,7 +58,21 @@ func (f *File) Validate() error {
 			owners[address] = node.ID
 		}
 	}
+	if err := f.validateZones(); err != nil {
+		return err
+	}
 	return f.validateRoleCounts()
+}
+
+func (f *File) validateZones() error {
+	var records []cluster.Node
+	for _, node := range f.Nodes {
+		if len(f.Zones) > 0 && !slices.Contains(f.Zones, node.Zone) {
+			return fmt.Errorf("node %d: zone is %q; use one of %q, or add it to zones", node.ID, node.Zone, f.Zones)
+		}
+		records = append(records, node.GetRecord())
+	}
+	return cluster.CheckZoneSpelling(records)
 }
 
 func (f *File) validateRoleCounts() error {
@@ -77,8 +90,8 @@ func (f *File) validateRoleCounts() error {
 
 func (s Settings) validate() error {
 	switch {
-	case !prefixPattern.MatchString(s.KeyPrefix) || strings.HasSuffix(s.KeyPrefix, "/"):
-		return fmt.Errorf("key_prefix is %q; use the API servers' --etcd-prefix with a leading slash and no trailing one, such as /registry", s.KeyPrefix)
+	case !prefixPattern.MatchString(s.KeyPrefix + "/"):
+		return fmt.Errorf("key_prefix is %q; use the API servers' --etcd-prefix, in printable ASCII without spaces, such as /registry", s.KeyPrefix)
 	case s.ProgressNotifyInterval <= 0:
 		return fmt.Errorf("progress_notify_interval is %v; use a positive duration", s.ProgressNotifyInterval)
 	case s.BookmarkInterval <= 0:

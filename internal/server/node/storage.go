@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
@@ -34,7 +35,7 @@ func (n *Node) startStorage() (err error) {
 		return err
 	}
 	if stored := n.Host.GetValue(replica.KeyPrefixKey); stored != nil {
-		if err := n.checkKeyPrefix(string(stored)); err != nil {
+		if err := n.checkKeyPrefix(keyspace.ParsePrefix(string(stored))); err != nil {
 			return err
 		}
 	}
@@ -56,7 +57,7 @@ func (n *Node) checkReplicas() error {
 
 func (n *Node) saveKeyPrefix() {
 	if n.Host.GetDisk() != 0 && n.Host.GetValue(replica.KeyPrefixKey) == nil {
-		n.Host.SetValue(replica.KeyPrefixKey, []byte(n.options.KeyPrefix), nil)
+		n.Host.SetValue(replica.KeyPrefixKey, []byte(cmp.Or(n.options.KeyPrefix, "/")), nil)
 	}
 }
 

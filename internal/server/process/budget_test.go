@@ -22,6 +22,7 @@ func TestDetectMemoryTakesTheLowestLimit(t *testing.T) {
 		{"sys/fs/cgroup/system.slice/kshard.service/memory.max", "max\n", 8 << 30},
 		{"sys/fs/cgroup/system.slice/memory.max", "2147483648\n", 2 << 30},
 		{"sys/fs/cgroup/memory.max", "1073741824\n", 1 << 30},
+		{"sys/fs/cgroup/system.slice/kshard.service/memory.high", "805306368\n", 768 << 20},
 		{"proc/self/cgroup", "4:memory:/system.slice/kshard.service\n0::/\n", 1 << 30},
 		{"sys/fs/cgroup/memory/system.slice/kshard.service/memory.limit_in_bytes", "536870912\n", 512 << 20},
 	} {

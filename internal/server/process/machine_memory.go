@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -20,7 +21,11 @@ func detectMemory(root fs.FS) int64 {
 	if scanFile(root, "proc/meminfo", "MemTotal: %d kB", &size) {
 		size <<= 10
 	}
-	for _, name := range append(listControlGroupFiles(root, "", "memory.max"), listControlGroupFiles(root, "memory", "memory.limit_in_bytes")...) {
+	for _, name := range slices.Concat(
+		listControlGroupFiles(root, "", "memory.max"),
+		listControlGroupFiles(root, "", "memory.high"),
+		listControlGroupFiles(root, "memory", "memory.limit_in_bytes"),
+	) {
 		var limit int64
 		if scanFile(root, name, "%d", &limit) {
 			size = min(size, limit)

@@ -23,6 +23,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -115,7 +116,7 @@ func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
 	if err != nil {
 		return fmt.Errorf("open the store in %q: %w", d.Directory, err)
 	}
-	if stored := store.GetValue(replica.KeyPrefixKey); stored != nil && string(stored) != d.KeyPrefix {
+	if stored := store.GetValue(replica.KeyPrefixKey); stored != nil && keyspace.ParsePrefix(string(stored)) != d.KeyPrefix {
 		return errors.Join(fmt.Errorf("key_prefix is %q, but %q was written with %q; correct the cluster file", d.KeyPrefix, d.Directory, stored), store.Close())
 	}
 	return errors.Join(use(store), store.Close())
