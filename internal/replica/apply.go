@@ -224,7 +224,7 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 			current.CreateRevision = write.Revision
 		}
 		if write.TTL > 0 {
-			current.Deadline = a.state.Elapsed + write.TTL
+			current.Deadline = domain.ShiftDeadline(write.TTL, a.state.Elapsed)
 		}
 	}
 	if result.hasEvents {

@@ -121,7 +121,7 @@ func (m *importCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 func shiftDeadlines(versions []domain.StoredVersion, offset time.Duration) {
 	for index := range versions {
 		if version := &versions[index]; version.Deadline != 0 {
-			version.Deadline = max(version.Deadline+offset, 1)
+			version.Deadline = domain.ShiftDeadline(version.Deadline, offset)
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package domain
 
 import (
+	"math"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -28,8 +29,13 @@ type (
 // CatalogShard is the Raft group of the catalog. It owns no keys.
 const CatalogShard ShardID = 0
 
-// MaxLeaseSeconds is the longest TTL that a gateway grants, about 388 days.
-const MaxLeaseSeconds = 1<<25 - 1
+// MaxLeaseSeconds is the longest TTL that a gateway grants: about 285 years, as in etcd.
+const MaxLeaseSeconds = 9_000_000_000
+
+// ShiftDeadline returns the positive deadline plus offset, limited to the positive range of time.Duration.
+func ShiftDeadline(deadline, offset time.Duration) time.Duration {
+	return max(deadline+min(offset, math.MaxInt64-deadline), 1)
+}
 
 // NewReplicaID combines a positive serial number with the hosting node.
 func NewReplicaID(serial uint32, node NodeID) ReplicaID {

@@ -24,12 +24,15 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
 
 func TestLeaseIDCarriesTTL(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seconds := rapid.Int64Range(1, maxLeaseSeconds).Draw(t, "seconds")
+		requested := rapid.OneOf(rapid.Int64Range(1, maxExactLeaseSeconds), rapid.Int64Range(maxExactLeaseSeconds, domain.MaxLeaseSeconds)).Draw(t, "seconds")
+		seconds := roundLeaseSeconds(requested)
+		require.True(t, seconds == requested || requested > maxExactLeaseSeconds && seconds > requested && seconds < requested+longLeaseUnit)
 		id := encodeLeaseID(seconds, rapid.Uint32().Draw(t, "serial"))
 		require.Positive(t, id)
 		ttl, isValid := decodeLeaseID(id)
@@ -48,7 +51,8 @@ func TestLeaseOfOneGatewayWorksOnAnother(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotEqual(t, lease.ID, otherLease.ID)
 	assert.EqualValues(t, 3660, lease.TTL)
-	assert.Equal(t, rpctypes.ErrLeaseTTLTooLarge, getError(first.client.Grant(first.ctx, maxLeaseSeconds+1)))
+	assert.NoError(t, getError(first.client.Grant(first.ctx, clientv3.MaxLeaseTTL)))
+	assert.Equal(t, rpctypes.ErrLeaseTTLTooLarge, getError(first.client.Grant(first.ctx, clientv3.MaxLeaseTTL+1)))
 
 	require.NoError(t, getError(second.client.Put(second.ctx, podKey, "value", clientv3.WithLease(lease.ID))))
 	second.runOnLoop(func() {

@@ -150,7 +150,7 @@ func (g *leaseGranter) getLease(ctx context.Context, ttl time.Duration) (clientv
 	}
 	elapsed, maxTTL := time.Since(g.startTime), clientv3.MaxLeaseTTL*time.Second
 	if g.startsAtWrite {
-		elapsed, maxTTL = 0, domain.MaxLeaseSeconds*time.Second
+		elapsed = 0
 	}
 	expiry := int64((elapsed+ttl)/leaseInterval) + 2
 	if id, exists := g.idsByExpiry[expiry]; exists {

@@ -1,0 +1,61 @@
+package frontend
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// A lease ID consists of, from the top: a zero sign bit, the TTL, a serial number, and a checksum. The seed of
+// the checksum is the unit of the TTL in seconds: 1, or longLeaseUnit for a TTL above maxExactLeaseSeconds.
+// cluster.Leases bounds the serial numbers. Two grants with equal IDs are interchangeable.
+const (
+	leaseTTLBits      = 25
+	leaseSerialBits   = 22
+	leaseChecksumBits = 16
+
+	maxExactLeaseSeconds = 1<<leaseTTLBits - 1
+	longLeaseUnit        = 300
+)
+
+func selectLeaseUnit(seconds int64) int64 {
+	if seconds > maxExactLeaseSeconds {
+		return longLeaseUnit
+	}
+	return 1
+}
+
+// roundLeaseSeconds returns the lowest TTL of at least seconds that a lease ID can encode.
+func roundLeaseSeconds(seconds int64) int64 {
+	unit := selectLeaseUnit(seconds)
+	return (max(seconds, 1) + unit - 1) / unit * unit
+}
+
+func appendLeaseChecksum(body, unit int64) int64 {
+	var data [8]byte
+	binary.BigEndian.PutUint64(data[:], uint64(body))
+	return body<<leaseChecksumBits | int64(crc32.Update(uint32(unit), crc32.IEEETable, data[:])%(1<<leaseChecksumBits))
+}
+
+// encodeLeaseID requires that seconds is a result of roundLeaseSeconds.
+func encodeLeaseID(seconds int64, serial uint32) int64 {
+	unit := selectLeaseUnit(seconds)
+	return appendLeaseChecksum(seconds/unit<<leaseSerialBits|int64(serial%(1<<leaseSerialBits)), unit)
+}
+
+// splitLeaseID inverts encodeLeaseID.
+func splitLeaseID(id int64) (seconds, serial int64) {
+	body := id >> leaseChecksumBits
+	seconds, serial = body>>leaseSerialBits, body%(1<<leaseSerialBits)
+	if id != appendLeaseChecksum(body, 1) {
+		seconds *= longLeaseUnit
+	}
+	return seconds, serial
+}
+
+func decodeLeaseID(id int64) (ttl time.Duration, isValid bool) {
+	seconds, serial := splitLeaseID(id)
+	return time.Duration(seconds) * time.Second, seconds > 0 && seconds <= domain.MaxLeaseSeconds && id == encodeLeaseID(seconds, uint32(serial))
+}
