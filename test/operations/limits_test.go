@@ -105,9 +105,9 @@ func exceedSizeLimits(f *limitsFixture) {
 	require.ErrorContains(f.t, err, "request is too large")
 	_, err = client.Put(f.ctx, &pb.PutRequest{Key: append(key, 'k')})
 	require.ErrorContains(f.t, err, "InvalidArgument")
-	_, err = pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 33_554_431})
+	_, err = pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 9_000_000_000})
 	require.NoError(f.t, err)
-	_, err = pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 33_554_432})
+	_, err = pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 9_000_000_001})
 	require.ErrorContains(f.t, err, "too large lease TTL")
 	// Request headers have no limit.
 	_, err = client.Range(metadata.AppendToOutgoingContext(f.ctx, "padding", strings.Repeat("x", 17<<10)), &pb.RangeRequest{Key: key})
