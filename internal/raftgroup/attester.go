@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // maxUnansweredQueries limits the queries for one disk that a silent witness gets in each witnessRetryInterval.
@@ -69,14 +70,14 @@ type witnessProgress struct {
 	unansweredCount int
 }
 
-func (a *attester) isAttested(owner domain.NodeID, mark DurableLSN, waiter attestationWaiter) bool {
+func (a *attester) isAttested(owner domain.NodeID, mark witness.DurableLSN, waiter attestationWaiter) bool {
 	progress := a.progress[attestationKey{owner, mark.Incarnation, waiter.needsRecoveries()}]
 	return progress != nil && progress.attestedSequence >= mark.Sequence
 }
 
 // requestAttestation sends mark to the witnesses of owner that lack it, and schedules waiter. The waiter must
 // repeat the request until isAttested returns true.
-func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, waiter attestationWaiter) {
+func (a *attester) requestAttestation(owner domain.NodeID, mark witness.DurableLSN, waiter attestationWaiter) {
 	key := attestationKey{owner, mark.Incarnation, waiter.needsRecoveries()}
 	if a.progress[key] == nil {
 		a.progress[key] = &attestationProgress{witnesses: map[domain.NodeID]*witnessProgress{}}
@@ -135,7 +136,7 @@ func (a *attester) needsOwnerReply(witnesses Witnesses, owner domain.NodeID) boo
 	return owner != a.loop.ID && a.loop.IsVersionActive(codec.Version5) && slices.Contains(witnesses.Coordinators, owner)
 }
 
-func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark DurableLSN, needsRecoveries bool, onStored func(*witnessReply)) {
+func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark witness.DurableLSN, needsRecoveries bool, onStored func(*witnessReply)) {
 	isNew := witness.sentSequence < mark.Sequence && witness.unansweredCount < maxUnansweredQueries
 	if witness.storedSequence >= mark.Sequence || !isNew && a.loop.GetTime()-witness.sendTime < witnessRetryInterval {
 		return
@@ -148,7 +149,7 @@ func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark D
 	a.loop.Call(node, &witnessQuery{Disk: mark.Disk, Mark: mark}, witnessCallTimeout, func(message wire.Message, _ error) {
 		reply, ok := message.(*witnessReply)
 		// A later incarnation may have passed its check without mark, which therefore never counts at this witness.
-		if !ok || mark.isBehind(reply.Mark) || needsRecoveries && reply.MayLackRecoveries {
+		if !ok || mark.IsBehind(reply.Mark) || needsRecoveries && reply.MayLackRecoveries {
 			return
 		}
 		a.recordCoordinators(reply.Coordinators)

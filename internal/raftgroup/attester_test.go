@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func crashNodes(nodes ...*testNode) {
@@ -114,7 +115,7 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 type markWaiter struct {
 	attester *attester
 	owner    domain.NodeID
-	mark     DurableLSN
+	mark     witness.DurableLSN
 	isDone   bool
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // attestationDelay, plus one tick of the loop, is how long a leader waits for a member that has kept up so far
@@ -20,7 +21,7 @@ const attestationDelay = 2 * time.Millisecond
 type acknowledgement struct {
 	from  domain.ReplicaID
 	index uint64
-	mark  DurableLSN
+	mark  witness.DurableLSN
 }
 
 // commitGate keeps a leader from committing an entry that the rollback of a disk could take from the majority.
@@ -51,7 +52,7 @@ type withheldAcknowledgement struct {
 }
 
 // stepMessage passes message to raft, now or later. The mark is that of the sender's disk.
-func (c *commitGate) stepMessage(message *raftpb.Message, mark DurableLSN) {
+func (c *commitGate) stepMessage(message *raftpb.Message, mark witness.DurableLSN) {
 	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || !c.core.leadsTerm(message.GetTerm()) {
 		c.core.step(message)
 		return

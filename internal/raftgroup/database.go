@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // The keys that this package keeps in a replica's database.
@@ -93,7 +94,7 @@ type databaseSet struct {
 	files   storeFiles
 	buffers *engine.Pool
 	// mark is the disk's own.
-	mark *DurableLSN
+	mark *witness.DurableLSN
 	host interface {
 		getLog() *wal.Log
 		stopDamagedGroups()

@@ -8,13 +8,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
-		&markList{Marks: []DurableLSN{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
+		&markList{Marks: []witness.DurableLSN{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
 		&storageWitnessRecord{Lists: []storageWitnessList{{Domains: [][]domain.NodeID{{1, 2}, {3}}}}},
 		&suspicionRecord{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
 		&appliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
@@ -32,7 +33,7 @@ func FuzzDiskRecords(f *testing.F) {
 }
 
 func FuzzMessages(f *testing.F) {
-	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: DurableLSN{Disk: 5, Sequence: 6}}
+	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: witness.DurableLSN{Disk: 5, Sequence: 6}}
 	for _, seed := range []codec.Coder{
 		&raftMessage{peerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
 		&confirmMessage{peerHeader: header, Number: 7, IsReply: true},

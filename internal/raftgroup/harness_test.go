@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -74,7 +75,7 @@ type testNode struct {
 	fileIdentity int
 	getDiskUsage atomic.Pointer[func() (vfs.DiskUsage, error)]
 	// bootRecord, if set, outlasts a restart.
-	bootRecord  BootRecord
+	bootRecord  witness.BootRecord
 	compactions compactionTracker
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const drainTimeout = 3 * time.Second
@@ -49,7 +50,7 @@ type Options struct {
 	// has. The file at anchorPath is never renamed or written.
 	GetFileIdentity func(path, anchorPath string) (string, error)
 	// BootRecord, if set, proves that a disk has lost no write since the last process.
-	BootRecord BootRecord
+	BootRecord witness.BootRecord
 	// AcceptedCopyID names one suspect store that counts as current.
 	AcceptedCopyID string
 	WAL            wal.Options
@@ -87,7 +88,7 @@ type Host struct {
 	// groups is sorted by shard.
 	groups []*Group
 
-	witness         witness
+	witness         markStore
 	witnessView     witnessView
 	witnessSelector witnessSelector
 	attester        attester

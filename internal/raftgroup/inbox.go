@@ -13,7 +13,7 @@ import (
 // inbox passes the messages and requests that a node receives to the addressed groups.
 type inbox struct {
 	loop      *eventloop.Loop
-	witness   *witness
+	witness   *markStore
 	rebuilder *rebuilder
 	host      interface {
 		isDiskVerified() bool

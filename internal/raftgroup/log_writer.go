@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // logWriter combines the updates of all groups into one log write at a time. Everything added
@@ -18,11 +19,11 @@ type logWriter struct {
 	directory string
 	getLog    func() *wal.Log
 	// mark is the disk's own. The writer raises its Sequence.
-	mark *DurableLSN
+	mark *witness.DurableLSN
 	// prepareRename is that of copyDetector.
 	prepareRename func(sequence uint64) func() error
 	// bootRecord is that of Options once the disk has passed the first step of its check, and nil before.
-	bootRecord BootRecord
+	bootRecord witness.BootRecord
 
 	scheduleWrite func()
 	pending       wal.Batch
@@ -104,7 +105,7 @@ func (w *logWriter) startWrite() {
 		return
 	}
 	record := diskRecord{Format: diskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk, Sequence: w.mark.Sequence}
-	var bootRecord BootRecord
+	var bootRecord witness.BootRecord
 	if w.shouldAdvance {
 		record.Sequence++
 		bootRecord = w.bootRecord

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 type markReporter struct {
 	host *Host
 	// reported is the last mark that has been sent since repeatTime.
-	reported   DurableLSN
+	reported   witness.DurableLSN
 	repeatTime time.Duration
 	// coordinators is Witnesses.Coordinators at repeatTime.
 	coordinators []domain.NodeID
@@ -48,7 +49,7 @@ func (r *markReporter) sendPeriodicReports() {
 	witnesses, now := h.options.GetWitnesses(), h.loop.GetTime()
 	if now-r.repeatTime >= repeatInterval || !slices.Equal(witnesses.Coordinators, r.coordinators) {
 		r.repeatTime, r.coordinators = now, witnesses.Coordinators
-		r.reported = DurableLSN{}
+		r.reported = witness.DurableLSN{}
 		if slices.Contains(witnesses.Coordinators, h.loop.ID) {
 			for _, mark := range h.witness.listMarks() {
 				r.sendMark(mark.Disk, mark, witnesses.Coordinators)
@@ -62,7 +63,7 @@ func (r *markReporter) sendPeriodicReports() {
 }
 
 // sendMark takes the node's mark of disk, which may be zero.
-func (r *markReporter) sendMark(disk domain.DiskID, mark DurableLSN, nodes []domain.NodeID) {
+func (r *markReporter) sendMark(disk domain.DiskID, mark witness.DurableLSN, nodes []domain.NodeID) {
 	report := witnessReport{Mark: mark}
 	if disk != r.host.witness.own.Disk {
 		report.Overrides = r.host.witness.listOverrides(disk)

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // peerHeader addresses a message from one replica to another.
@@ -17,7 +18,7 @@ type peerHeader struct {
 	From  domain.ReplicaID
 	To    domain.ReplicaID
 	Term  uint64
-	Mark  DurableLSN
+	Mark  witness.DurableLSN
 }
 
 // Code implements codec.Coder.

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // MinOfflineVersion is the format version in which an OfflineStore writes, until RaiseActiveVersion.
@@ -70,7 +71,7 @@ func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
 // SetMark makes the node refuse disk exactly if it starts below sequence.
 func (s *OfflineStore) SetMark(disk domain.DiskID, sequence uint64) {
 	w := &s.host.witness
-	w.marks[disk] = DurableLSN{Disk: disk, Sequence: sequence}
+	w.marks[disk] = witness.DurableLSN{Disk: disk, Sequence: sequence}
 	s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
 }
 

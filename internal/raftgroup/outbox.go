@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // outbox sends the Raft messages of a replica, none of them before its term is durable.
@@ -26,7 +27,7 @@ type outbox struct {
 	peers    *peerSet
 	voteGate *voteGate
 	// mark is the disk's, and quorumLatency the latencyComparer's. Both are only read.
-	mark          *DurableLSN
+	mark          *witness.DurableLSN
 	quorumLatency *time.Duration
 	// storageListsVersion is witnessSelector.version, and only read.
 	storageListsVersion *uint64

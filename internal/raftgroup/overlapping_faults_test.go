@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // The deposed leader was paused during the election of its successor, and knows of no later term.
@@ -204,7 +205,7 @@ func TestForkedReplicaIsRebuiltFromALeaderThatNeedsIt(t *testing.T) {
 }
 
 func TestSpareCoordinatorIsNotTakenForWipedInFormat3(t *testing.T) {
-	w := &witness{marks: map[domain.DiskID]DurableLSN{}}
+	w := &markStore{marks: map[domain.DiskID]witness.DurableLSN{}}
 	stored := map[string][]byte{}
 	w.witnessEnvironment = witnessEnvironment{
 		getWitnesses: func() Witnesses { return Witnesses{} }, storeValue: func(key string, value []byte) { stored[key] = value },

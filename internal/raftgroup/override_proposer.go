@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // overrideProposer gives each absent coordinator the storage witnesses of this one; see witnessOverride. It affects only availability.
@@ -76,7 +77,7 @@ func selectOverrideList(answering storageWitnessList, ownerNodes []domain.NodeID
 // completeOverride makes one attempt to make pending final. Any coordinator that has stored pending repeats it.
 func (p *overrideProposer) completeOverride(owner domain.NodeID, pending witnessOverride) {
 	h, hasStored := p.host, map[domain.NodeID]bool{}
-	h.witness.mergeOverrides(h.loop.ID, DurableLSN{}, overrideSet{pending})
+	h.witness.mergeOverrides(h.loop.ID, witness.DurableLSN{}, overrideSet{pending})
 	// The reply of this node to itself always sets MayLackMarks.
 	final, isComplete := pending, !h.witness.mayLackMarks(owner)
 	final.IsFinal = true

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // replicaSpecification describes a replica to create. One without founders starts empty and
@@ -39,7 +40,7 @@ type reconciler struct {
 	manifest     *manifest
 	space        *spaceMonitor
 	// mark is the disk's, and only read.
-	mark *DurableLSN
+	mark *witness.DurableLSN
 	host interface {
 		getLog() *wal.Log
 		describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog

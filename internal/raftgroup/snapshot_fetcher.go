@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // snapshotFetcher copies the databases of other replicas, and throttles those copies together.
@@ -17,7 +18,7 @@ type snapshotFetcher struct {
 	databases *databaseSet
 	space     snapshotSpace
 	// mark is the disk's own.
-	mark           *DurableLSN
+	mark           *witness.DurableLSN
 	bytesPerSecond int64
 	// nextChunkTime is when the throttle allows the next request.
 	nextChunkTime time.Duration
@@ -63,7 +64,7 @@ func (f *snapshotFetcher) querySize(task *eventloop.Task, record replicaRecord, 
 
 // chunkClient makes the calls of one transfer.
 type chunkClient struct {
-	mark    *DurableLSN
+	mark    *witness.DurableLSN
 	request chunkRequest
 	timeout time.Duration
 }

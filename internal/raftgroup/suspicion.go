@@ -16,17 +16,6 @@ import (
 // suspicionKey holds a suspicionRecord.
 const suspicionKey = "replication/suspicion"
 
-// BootRecord keeps the sequence numbers of disks outside their volumes, until the machine restarts. A number is
-// written after the log write that it names, and before anything that depends on that write is sent.
-type BootRecord interface {
-	// ReadSequence returns the last number that was written for disk, or zero.
-	ReadSequence(disk domain.DiskID) uint64
-	// WriteSequence runs in the background, one call at a time.
-	WriteSequence(disk domain.DiskID, sequence uint64) error
-	// GetBootID returns a value that changes when the machine restarts.
-	GetBootID() string
-}
-
 // suspicionRecord lists what a disk may have lost and has not yet recovered from other nodes.
 type suspicionRecord struct {
 	// ID names the last start at which the disk was suspect, for Options.AcceptedCopyID.

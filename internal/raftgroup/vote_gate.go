@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // voteGate withholds the votes and the vote requests of a replica until their mark is attested. A disk that
@@ -16,13 +17,13 @@ type voteGate struct {
 	core     *raftCore
 	attester *attester
 	// diskMark is the disk's, and only read.
-	diskMark            *DurableLSN
+	diskMark            *witness.DurableLSN
 	transmitRaftMessage func(*raftpb.Message)
 	extendElection      func(startTime time.Duration)
 
 	// withheld has waited for the attestation of mark since startTime. Its messages have one term.
 	withheld  []*raftpb.Message
-	mark      DurableLSN
+	mark      witness.DurableLSN
 	startTime time.Duration
 }
 

@@ -10,40 +10,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-// DurableLSN (a mark) is the log sequence number up to which a disk is durable. All Raft state of a node is in
-// one log, so it covers every vote, term and entry that the node has acknowledged.
-type DurableLSN struct {
-	Disk domain.DiskID
-	// Incarnation is random for each opening of the disk.
-	Incarnation uint64
-	// Start is the sequence number that this incarnation found on the disk.
-	Start uint64
-	// Sequence is durable. It is raised at each start and by each write of Raft state.
-	Sequence uint64
-}
-
-// Code implements codec.Coder.
-func (m *DurableLSN) Code(c *codec.Codec) {
-	codec.CodeInt(c, &m.Disk)
-	codec.CodeInt(c, &m.Incarnation)
-	codec.CodeInt(c, &m.Start)
-	codec.CodeInt(c, &m.Sequence)
-}
-
-// isBehind reports whether the incarnation of m started without a write that other attests.
-func (m *DurableLSN) isBehind(other DurableLSN) bool {
-	return m.Disk == other.Disk && !failpoint.IsEnabled("no-witness-check") && m.Incarnation != other.Incarnation && m.Start < other.Sequence
-}
-
 type markList struct {
-	Marks []DurableLSN
+	Marks []witness.DurableLSN
 }
 
 // Code implements codec.Coder.
 func (m *markList) Code(c *codec.Codec) {
-	codec.CodeList(c, &m.Marks, (*DurableLSN).Code)
+	codec.CodeList(c, &m.Marks, (*witness.DurableLSN).Code)
 }
 
 // witnessEnvironment is all that a witness knows of its host.
@@ -68,13 +44,13 @@ type witnessEnvironment struct {
 	onRollback func(err error, wasUsed bool)
 }
 
-// witness remembers the marks of other nodes' disks, and checks this node's disk against theirs.
+// markStore remembers the marks of other nodes' disks, and checks this node's disk against theirs.
 // Every Raft message carries a mark, so a witness that was absent during the check still refuses a
 // rolled-back disk when it first hears from it.
-type witness struct {
+type markStore struct {
 	witnessEnvironment
-	own   DurableLSN
-	marks map[domain.DiskID]DurableLSN
+	own   witness.DurableLSN
+	marks map[domain.DiskID]witness.DurableLSN
 	// overrideRecord is read through getOverrideRecord.
 	overrideRecord overrideRecord
 	// isDirty is true while marks or overrideRecord has changes that the log writer lacks.
@@ -90,21 +66,21 @@ type witness struct {
 	markSources map[domain.NodeID]bool
 }
 
-func (w *witness) reset(record diskRecord, incarnation uint64, stored markList, overrides overrideRecord, history startHistory) {
-	w.own = DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
+func (w *markStore) reset(record diskRecord, incarnation uint64, stored markList, overrides overrideRecord, history startHistory) {
+	w.own = witness.DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
 	w.markSources, w.history = map[domain.NodeID]bool{}, history
 	w.history.addStart(w.own)
 	// The marks of others outlive a replaced store.
 	w.isDirty, w.overrideRecord.AdoptedEpoch = w.marks != nil, overrides.AdoptedEpoch
 	if w.marks == nil {
-		w.marks, w.overrideRecord = map[domain.DiskID]DurableLSN{}, overrides
+		w.marks, w.overrideRecord = map[domain.DiskID]witness.DurableLSN{}, overrides
 		for _, mark := range stored.Marks {
 			w.marks[mark.Disk] = mark
 		}
 	}
 }
 
-func (w *witness) registerHandlers(environment witnessEnvironment) {
+func (w *markStore) registerHandlers(environment witnessEnvironment) {
 	w.witnessEnvironment = environment
 	w.scheduleStore = newThrottledTrigger(w.loop, w.storeMarks)
 	w.loop.RunEvery(tickInterval, w.fetchMarks)
@@ -117,7 +93,7 @@ func (w *witness) registerHandlers(environment witnessEnvironment) {
 	eventloop.Handle(w.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
 }
 
-func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
+func (w *markStore) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	if query.Disk == w.own.Disk {
 		// Another incarnation may lack a list that was current for query.Mark.
 		if query.Mark.Incarnation == w.own.Incarnation {
@@ -170,7 +146,7 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 //
 // A coordinator without a catalog replica has been wiped, or has been removed and has a stale catalog state
 // after a restart.
-func (w *witness) mayLackMarks(owner domain.NodeID) bool {
+func (w *markStore) mayLackMarks(owner domain.NodeID) bool {
 	witnesses := w.getWitnesses()
 	if w.suspicion.LacksMarks || !slices.Contains(witnesses.listNodes(owner), w.loop.ID) {
 		return true
@@ -182,7 +158,7 @@ func (w *witness) mayLackMarks(owner domain.NodeID) bool {
 // another node with every majority. A witness that has lost marks needs more than half, since the majority that stored them
 // may have included a coordinator that has been removed. Answers from all of them also suffice, since no further evidence exists.
 // In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
-func (w *witness) fetchMarks() {
+func (w *markStore) fetchMarks() {
 	if slices.Contains(w.getWitnesses().JoiningCoordinators, w.loop.ID) {
 		// The current coordinators still attest marks without this node.
 		w.markSources, w.wasUnlisted = map[domain.NodeID]bool{}, true
@@ -213,7 +189,7 @@ func (w *witness) fetchMarks() {
 	}
 }
 
-func (w *witness) listMarkSources() []domain.NodeID {
+func (w *markStore) listMarkSources() []domain.NodeID {
 	witnesses := w.getWitnesses()
 	if w.suspicion.IsNewWitness {
 		return slices.Concat(witnesses.Coordinators, witnesses.LeavingCoordinators)
@@ -222,7 +198,7 @@ func (w *witness) listMarkSources() []domain.NodeID {
 }
 
 // finishFetch lets the node count as a witness if fetchMarks has enough answers.
-func (w *witness) finishFetch() {
+func (w *markStore) finishFetch() {
 	if !w.suspicion.LacksMarks || !w.isVerified() {
 		return
 	}
@@ -248,9 +224,9 @@ func (w *witness) finishFetch() {
 
 // acceptMark records the mark of a message from node. It returns false if the message comes from a
 // rolled-back disk or is a delayed one of an earlier incarnation; only the sender can tell which.
-func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
+func (w *markStore) acceptMark(node domain.NodeID, mark witness.DurableLSN) bool {
 	known := w.marks[mark.Disk]
-	if mark.isBehind(known) {
+	if mark.IsBehind(known) {
 		w.loop.NotifyOverPath(node, &witnessReply{Mark: known})
 		return false
 	}
@@ -258,13 +234,13 @@ func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
 	return true
 }
 
-func (w *witness) raiseMark(mark DurableLSN) {
+func (w *markStore) raiseMark(mark witness.DurableLSN) {
 	if mark.Sequence > w.marks[mark.Disk].Sequence {
 		w.marks[mark.Disk], w.isDirty, w.hasUnnumberedMarks = mark, true, true
 	}
 }
 
-func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
+func (w *markStore) compareOwnMark(node domain.NodeID, remembered witness.DurableLSN) {
 	if start, found := w.history.findConflictingStart(remembered); found {
 		wasUsed := w.isVerified() || start.Incarnation != w.own.Incarnation
 		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", start.Start, node, remembered.Sequence), wasUsed)
@@ -273,7 +249,7 @@ func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
 
 // storeMarks passes the marks of others to the log writer. That alone does not raise the disk's sequence
 // number, so a node serves as a witness during its own check.
-func (w *witness) storeMarks() {
+func (w *markStore) storeMarks() {
 	if w.isDirty && !w.isStopping() {
 		w.isDirty = false
 		w.storeValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
@@ -283,7 +259,7 @@ func (w *witness) storeMarks() {
 	}
 }
 
-func (w *witness) listMarks() (marks []DurableLSN) {
+func (w *markStore) listMarks() (marks []witness.DurableLSN) {
 	for _, disk := range slices.Sorted(maps.Keys(w.marks)) {
 		marks = append(marks, w.marks[disk])
 	}

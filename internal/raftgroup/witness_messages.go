@@ -5,6 +5,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // witnessQuery asks for the mark of Disk, or with zero for all marks.
@@ -13,7 +14,7 @@ type witnessQuery struct {
 	// IsNewWitness is that of the caller's suspicionRecord.
 	IsNewWitness bool
 	// Mark, unless zero, stands for a witnessReport that precedes the query.
-	Mark DurableLSN
+	Mark witness.DurableLSN
 	// Coordinators is set by a caller that fetches all marks; see witnessView.
 	Coordinators coordinatorList
 	// Overrides are pending ones of Disk, which the witness stores before it replies.
@@ -41,11 +42,11 @@ func (*witnessQuery) GetKind() wire.Kind { return 42 }
 
 // witnessReply holds the witness's mark for the recipient's disk, or the zero mark.
 type witnessReply struct {
-	Mark DurableLSN
+	Mark witness.DurableLSN
 	// MayLackMarks reports that the witness may once have stored a higher mark.
 	MayLackMarks bool
 	// AllMarks answers a query without a disk.
-	AllMarks []DurableLSN
+	AllMarks []witness.DurableLSN
 	// ReplacedShards are those of the recoveries in the witness's view. Their leaders must commit nothing more.
 	ReplacedShards []domain.ShardID
 	// MayLackRecoveries reports a coordinator whose ReplacedShards proves nothing.
@@ -69,7 +70,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 		c.CodeBool(&m.MayLackMarks)
 	}
 	if c.HasVersion(codec.Version4) {
-		codec.CodeList(c, &m.AllMarks, (*DurableLSN).Code)
+		codec.CodeList(c, &m.AllMarks, (*witness.DurableLSN).Code)
 	}
 	if c.HasVersion(codec.Version5) {
 		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
@@ -87,7 +88,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 func (*witnessReply) GetKind() wire.Kind { return 43 }
 
 type witnessReport struct {
-	Mark DurableLSN
+	Mark witness.DurableLSN
 	// Overrides belong to Mark.
 	Overrides overrideSet
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // overridesKey holds an overrideRecord.
@@ -93,19 +94,19 @@ func (m *overrideRecord) Code(c *codec.Codec) {
 	m.Overrides.Code(c)
 }
 
-func (w *witness) getOverrideRecord() overrideRecord {
+func (w *markStore) getOverrideRecord() overrideRecord {
 	if w.overrideRecord.ClusterID != w.loop.GetClusterID() {
 		return overrideRecord{ClusterID: w.loop.GetClusterID()}
 	}
 	return w.overrideRecord
 }
 
-func (w *witness) listOverrides(disk domain.DiskID) overrideSet {
+func (w *markStore) listOverrides(disk domain.DiskID) overrideSet {
 	return w.getOverrideRecord().Overrides.selectDisk(disk)
 }
 
 // mergeOverrides takes overrides that node has sent with mark, which the caller has recorded unless it is of the own disk.
-func (w *witness) mergeOverrides(node domain.NodeID, mark DurableLSN, overrides overrideSet) {
+func (w *markStore) mergeOverrides(node domain.NodeID, mark witness.DurableLSN, overrides overrideSet) {
 	record, isChanged := w.getOverrideRecord(), false
 	if record.Overrides, isChanged = record.Overrides.mergeSet(overrides); !isChanged {
 		return

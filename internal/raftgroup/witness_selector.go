@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -43,7 +44,7 @@ type witnessSelector struct {
 	version uint64
 	// handoverMark covers the write of record. It is zero unless isAttesting is true and that write is durable.
 	isAttesting  bool
-	handoverMark DurableLSN
+	handoverMark witness.DurableLSN
 	// silencesByNode holds for how long the node has run since the last reply of each witness. It lacks those that
 	// are neither in the current list nor have answered this process.
 	silencesByNode map[domain.NodeID]time.Duration
@@ -216,7 +217,7 @@ func (s *witnessSelector) releaseAttested() {
 	switch h := s.host; {
 	case s.handoverMark.Disk == 0 || h.isStopping():
 	case h.attester.isAttested(h.loop.ID, s.handoverMark, s):
-		s.isAttesting, s.handoverMark = false, DurableLSN{}
+		s.isAttesting, s.handoverMark = false, witness.DurableLSN{}
 		s.storeRecord(s.record.Lists[0])
 		s.updateRecord()
 	default:

@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	sequenceSize          = 8
 )
 
-// bootRecord implements raftgroup.BootRecord with one file for each disk.
+// bootRecord implements witness.BootRecord with one file for each disk.
 type bootRecord struct {
 	directory, bootID string
 	// file is that of disk, or nil before the first write.
@@ -28,7 +28,7 @@ type bootRecord struct {
 }
 
 // OpenBootRecord returns the record that this user's nodes keep on this machine, or nil if shared memory is unusable.
-func OpenBootRecord() raftgroup.BootRecord {
+func OpenBootRecord() witness.BootRecord {
 	record, err := openBootRecord(sharedMemoryDirectory, bootIDPath)
 	if err != nil {
 		return nil
@@ -61,10 +61,10 @@ func (r *bootRecord) getPath(disk domain.DiskID) string {
 	return filepath.Join(r.directory, fmt.Sprintf("disk-%x", uint64(disk)))
 }
 
-// GetBootID implements raftgroup.BootRecord.
+// GetBootID implements witness.BootRecord.
 func (r *bootRecord) GetBootID() string { return r.bootID }
 
-// ReadSequence implements raftgroup.BootRecord.
+// ReadSequence implements witness.BootRecord.
 func (r *bootRecord) ReadSequence(disk domain.DiskID) uint64 {
 	contents, err := os.ReadFile(r.getPath(disk))
 	if err != nil || len(contents) != sequenceSize {
@@ -73,7 +73,7 @@ func (r *bootRecord) ReadSequence(disk domain.DiskID) uint64 {
 	return binary.LittleEndian.Uint64(contents)
 }
 
-// WriteSequence implements raftgroup.BootRecord. A missing record proves nothing and an outdated one is wrong, so it
+// WriteSequence implements witness.BootRecord. A missing record proves nothing and an outdated one is wrong, so it
 // fails only if it can neither write nor delete the record. A full file system thus does not stop the node.
 func (r *bootRecord) WriteSequence(disk domain.DiskID, sequence uint64) (err error) {
 	if r.file == nil || r.disk != disk {

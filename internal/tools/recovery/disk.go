@@ -30,6 +30,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const appliedPlanKey = "recovery/applied-plan"
@@ -54,7 +55,7 @@ type Disk struct {
 	Random    *rand.Rand
 	// GetFileIdentity and BootRecord must be those of the node's raftgroup.Options.
 	GetFileIdentity func(path, anchorPath string) (string, error)
-	BootRecord      raftgroup.BootRecord
+	BootRecord      witness.BootRecord
 }
 
 // Report describes one disk. It has the boundaries of spans, and no other key or value.

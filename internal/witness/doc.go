@@ -1,0 +1,2 @@
+// Package witness detects disks that have lost acknowledged writes.
+package witness
