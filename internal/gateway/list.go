@@ -32,6 +32,9 @@ type ListRequest struct {
 	Span   keyspace.Span
 	// Revision pins the snapshot. Zero selects a fresh sequencer read.
 	Revision domain.Revision
+	// NeedsWholeDeletions fails the list with ErrHiddenRevision if Revision is inside a range deletion. A snapshot
+	// that the list selects itself never is.
+	NeedsWholeDeletions bool
 	// Limit is the maximum number of keys. Zero means all.
 	Limit       int64
 	IsKeysOnly  bool

@@ -29,6 +29,9 @@ func (e HiddenRevisionError) Error() string {
 
 func (HiddenRevisionError) Unwrap() error { return ErrHiddenRevision }
 
+// isPinned reports whether the list returns the state that the events through its revision give, also inside a range deletion.
+func (l *List) isPinned() bool { return l.request.Revision > 0 && !l.request.NeedsWholeDeletions }
+
 // getDeletionTimeout returns for how long the list may still wait for range deletions.
 func (l *List) getDeletionTimeout() time.Duration {
 	now := l.gateway.loop.GetTime()
@@ -39,7 +42,7 @@ func (l *List) getDeletionTimeout() time.Duration {
 // waitForDeletions returns nil once the view shows no unfinished deletion that may hide the snapshot. That is necessary
 // because a recovered shard may lack its fence. The list holds no memory and no scan slot meanwhile.
 func (r *listReader) waitForDeletions(task *eventloop.Task) error {
-	for r.gateway.getState().IsDeletingSpan(r.request.Span, r.snapshot) {
+	for !r.isPinned() && r.gateway.getState().IsDeletingSpan(r.request.Span, r.snapshot) {
 		if r.isSpeculative() || !r.gateway.viewChanges.Wait(task, r.getDeletionTimeout()) {
 			return ErrDeletionPending
 		}

@@ -129,7 +129,7 @@ func (r *listReader) getCountKey(span keyspace.Span) countKey {
 
 // findCachedCount finds nothing for an unresponsive shard, so that the list waits while counting.
 func (r *listReader) findCachedCount(route keyspace.Route) (count int64, found bool) {
-	if r.request.Revision <= 0 || r.gateway.admission.isUnresponsive(route.Shard) {
+	if !r.isPinned() || r.gateway.admission.isUnresponsive(route.Shard) {
 		return 0, false
 	}
 	return r.gateway.counts.findCount(r.getCountKey(route.Span))

@@ -249,7 +249,7 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 	if request.Limit > 0 {
 		request.MaxBytes = r.estimateStoredBytes(permit.reservation)
 	}
-	request.Revision, request.MinClosed, request.KeysOnly = r.snapshot, r.minClosed, r.request.IsKeysOnly
+	request.Revision, request.MinClosed, request.IsPinned, request.KeysOnly = r.snapshot, r.minClosed, r.isPinned(), r.request.IsKeysOnly
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if reply.Status == wire.StatusDeleting {
 		return scanResult{}, HiddenRevisionError{reply.PreviousRevision}

@@ -22,7 +22,7 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 		if !r.state.canReadSpan(request.Span, request.Revision) {
 			return nil, wire.StatusNotOwner
 		}
-		if refusal := r.checkDeletionVisibility(request.Span, request.Revision); refusal != nil {
+		if refusal := r.checkDeletionVisibility(request.Span, request.Revision); refusal != nil && !request.IsPinned {
 			return func() (wire.ShardReply, error) { return refusal, nil }, wire.StatusOK
 		}
 		elapsed := r.state.Elapsed

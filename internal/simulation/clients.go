@@ -298,7 +298,10 @@ func (c *clients) listPages(p *process, request gateway.ListRequest) {
 func (c *clients) sendList(p *process, request gateway.ListRequest, done func(oracle.Page, error)) {
 	c.callGateway(p, func(finish func(error) bool) {
 		floor := c.history.GetFloor()
-		page := oracle.Page{Span: request.Span, Revision: request.Revision, Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly}
+		page := oracle.Page{
+			Span: request.Span, Revision: request.Revision, IsPinned: request.Revision > 0,
+			Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly,
+		}
 		var list *gateway.List
 		list = p.Gateway.StartList(request, func(chunk *gateway.Chunk, err error) {
 			if err == nil {
@@ -318,8 +321,6 @@ func (c *clients) sendList(p *process, request gateway.ListRequest, done func(or
 				c.history.AddPage(page)
 				c.addToTrace(uint64(page.Revision), uint64(page.Count))
 				c.result.Counts[countPages]++
-			} else if errors.Is(err, gateway.ErrHiddenRevision) {
-				c.history.AddHiddenRevision(request.Span, request.Revision)
 			} else if errors.Is(err, gateway.ErrCompacted) {
 				c.history.AddExpiry(request.Span, cmp.Or(request.Revision, floor))
 			}

@@ -183,13 +183,18 @@ func TestCommittedRangeDeletionSurvivesCrashesAndMoves(t *testing.T) {
 		d.requireAnswer(earlyKey, wire.MutationPut, 5*time.Second, nil)
 		partialRevision := d.floor
 		d.requireCount(deletedSpan, 0, 0, gateway.ErrUnavailable)
+		d.requireCount(deletedSpan, partialRevision, 4, nil)
 		d.crashMachines(d.machines...)
 		undo()
 		d.restartMachines(d.machines...)
 		d.moveSpan(lateSpan, d.earlyShard)
 		d.requireCount(deletedSpan, 0, 1, nil)
 		d.requireCount(deletedSpan, previousRevision, 7, nil)
-		d.requireCount(deletedSpan, partialRevision, 0, gateway.ErrCompacted)
+		// The late shard still had its 3 keys. A client may name that revision, but a backup selects another one.
+		d.requireCount(deletedSpan, partialRevision, 4, nil)
+		if found := d.requireDataCall(d.task, ingest.Request{Operation: ingest.FindReadable, Revision: partialRevision}); found.Revision != previousRevision {
+			d.failTask(d.task, ruleRecovery, "a backup of revision %d reads revision %d, expected %d", partialRevision, found.Revision, previousRevision)
+		}
 		d.requireCount(earlySpan, partialRevision, 1, nil)
 	})
 }

@@ -1,17 +1,15 @@
 package operations
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -73,7 +71,7 @@ func TestRangeDeletion(t *testing.T) {
 		require.Zero(t, countKeys(t, prefix))
 		waitForLogLine(t, nodes[0], "deleted_keys=8000")
 	})
-	t.Run("no revision has a part of it", func(t *testing.T) {
+	t.Run("each revision has the state that the events give", func(t *testing.T) {
 		for _, prefix := range []string{"/registry/pods/a/", "/registry/pods/z/"} {
 			putNumberedKeys(t, client, prefix, 2, "value")
 		}
@@ -82,31 +80,28 @@ func TestRangeDeletion(t *testing.T) {
 		require.NoError(t, err)
 		deletion, err := client.Delete(ctx, "/registry/pods/", clientv3.WithRange("/registry/pods/\xff"))
 		require.NoError(t, err)
-		var firstDeleteRevision, lastDeleteRevision int64
-		for count := 0; count < 4; {
+		var deleteRevisions []int64
+		var deletedKeys []string
+		for len(deletedKeys) < 4 {
 			response, isOpen := <-events
 			require.True(t, isOpen)
 			for _, event := range response.Events {
-				firstDeleteRevision, lastDeleteRevision, count = cmp.Or(firstDeleteRevision, event.Kv.ModRevision), event.Kv.ModRevision, count+1
+				deleteRevisions, deletedKeys = append(deleteRevisions, event.Kv.ModRevision), append(deletedKeys, string(event.Kv.Key))
 			}
 		}
 		commitRevision := readLoggedPreviousRevision(t, nodes[0], 4)
-		require.IsIncreasing(t, []int64{before.Header.Revision, commitRevision, firstDeleteRevision, lastDeleteRevision, deletion.Header.Revision})
-		_, err = client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(firstDeleteRevision))
-		knownissue.ExpectFailure(t, err, rpctypes.ErrCompacted.Error())
+		require.IsIncreasing(t, slices.Concat([]int64{before.Header.Revision, commitRevision}, deleteRevisions, []int64{deletion.Header.Revision}))
 		// The revision of the reply is that of the last shard's finish.
 		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
 			response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision))
-			switch {
-			case revision <= commitRevision:
-				require.NoError(t, err, "revision %d", revision)
-				require.EqualValues(t, 4, response.Count, "revision %d", revision)
-			case revision == deletion.Header.Revision:
-				require.NoError(t, err, "revision %d", revision)
-				require.Zero(t, response.Count, "revision %d", revision)
-			default:
-				require.ErrorIs(t, err, rpctypes.ErrCompacted, "revision %d", revision)
+			require.NoError(t, err, "revision %d", revision)
+			var keys []string
+			for _, keyValue := range response.Kvs {
+				keys = append(keys, string(keyValue.Key))
 			}
+			deletedCount, _ := slices.BinarySearch(deleteRevisions, revision+1)
+			require.ElementsMatch(t, deletedKeys[deletedCount:], keys, "revision %d", revision)
+			require.EqualValues(t, len(keys), response.Count, "revision %d", revision)
 			others, err := client.Get(ctx, "/registry/podtemplates/", clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithRev(revision))
 			require.NoError(t, err, "revision %d", revision)
 			require.EqualValues(t, 192, others.Count)

@@ -35,8 +35,8 @@ type ScanRequest struct {
 	KeysOnly bool
 	// WithCount requests the exact number of live keys in all of Span.
 	WithCount bool
-	// IsContinuation is unused, but part of the released encoding.
-	IsContinuation bool
+	// IsPinned declares that a client has named Revision. It may then lie inside a range deletion.
+	IsPinned bool
 	// Closed makes the replica also wait until it has closed this revision.
 	Closed domain.Revision
 	// SkipCount is the number of live keys at the start of Span that the reply omits. It must be
@@ -56,7 +56,7 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.MaxBytes)
 	c.CodeBool(&m.KeysOnly)
 	c.CodeBool(&m.WithCount)
-	c.CodeBool(&m.IsContinuation)
+	c.CodeBool(&m.IsPinned)
 	codec.CodeInt(c, &m.Closed)
 	codec.CodeInt(c, &m.SkipCount)
 	if c.HasVersion(codec.Version4) {

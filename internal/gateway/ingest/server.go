@@ -131,7 +131,7 @@ func (s Server) allocateRevision(task *eventloop.Task, count int) domain.Revisio
 func (s Server) findReadableRevision(task *eventloop.Task, request *Request) (domain.Revision, error) {
 	for revision := request.Revision; ; {
 		var hidden gateway.HiddenRevisionError
-		switch _, err := s.Gateway.CountKeys(task, gateway.ListRequest{Span: request.Span, Revision: revision}); {
+		switch _, err := s.Gateway.CountKeys(task, gateway.ListRequest{Span: request.Span, Revision: revision, NeedsWholeDeletions: true}); {
 		case errors.As(err, &hidden):
 			revision = hidden.PreviousRevision
 		case errors.Is(err, gateway.ErrCompacted) && revision < request.Revision:
@@ -154,7 +154,7 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 	span, byteCount, hasMore := parts[0].Span, 0, false
 	defer func() { list.Close() }()
 	err := eventloop.Await(task, func(resolve func(error)) {
-		list = s.Gateway.StartList(gateway.ListRequest{Span: span, Revision: request.Revision, IsStream: true, IsSequential: true}, func(chunk *gateway.Chunk, err error) {
+		list = s.Gateway.StartList(gateway.ListRequest{Span: span, Revision: request.Revision, NeedsWholeDeletions: true, IsStream: true, IsSequential: true}, func(chunk *gateway.Chunk, err error) {
 			if err != nil {
 				resolve(err)
 				return

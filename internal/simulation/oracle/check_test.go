@@ -97,9 +97,20 @@ func TestCheck(t *testing.T) {
 			f.commitRangeDeletion(f.created, 15)
 			f.AddPage(Page{Revision: 20, KeyValues: []domain.KeyValue{f.created}, Count: 1})
 		}},
-		{"hidden revision before a range deletion", checker.RuleFalseExpiry, func(f *fixture) {
+		{"pinned page before the event of a range deletion", "", func(f *fixture) {
 			f.commitRangeDeletion(f.created, 15)
-			f.AddHiddenRevision(keyspace.Span{}, 15)
+			f.deliverDelete()
+			f.AddPage(Page{Revision: 16, IsPinned: true, KeyValues: []domain.KeyValue{f.created}, Count: 1})
+		}},
+		{"pinned page that is ahead of the event of a range deletion", checker.RuleWrongList, func(f *fixture) {
+			f.commitRangeDeletion(f.created, 15)
+			f.deliverDelete()
+			f.AddPage(Page{Revision: 16, IsPinned: true})
+		}},
+		{"refused revision inside a range deletion", checker.RuleFalseExpiry, func(f *fixture) {
+			f.commitRangeDeletion(f.created, 15)
+			f.deliverDelete()
+			f.AddExpiry(keyspace.Span{}, 16)
 		}},
 		{"early expiry", checker.RuleEarlyExpiry, func(f *fixture) { f.deliverDelete() }},
 		{"write that nobody sent", checker.RulePhantomWrite, func(f *fixture) { f.deliverUpdate(f.created, 20) }},

@@ -40,8 +40,8 @@ type History struct {
 	gaps       []gap
 	violations []Violation
 
-	rangeDeletions            []*RangeDeletion
-	rangeCommits, hiddenReads []spanRevision
+	rangeDeletions []*RangeDeletion
+	rangeCommits   []spanRevision
 }
 
 // NewHistory returns the history of an empty store.
@@ -114,6 +114,8 @@ type Page struct {
 	Limit       int64
 	IsKeysOnly  bool
 	IsCountOnly bool
+	// IsPinned is true if the client has named Revision, which may then lie inside a range deletion.
+	IsPinned bool
 }
 
 // AddPage records the result of a list.
