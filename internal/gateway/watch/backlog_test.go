@@ -51,7 +51,7 @@ func TestBusyTopicBuffersABacklog(t *testing.T) {
 				stall(c, true)
 				for range stallDuration / settleTime {
 					c.putEachMillisecond(3, 1, settleTime)
-					require.Less(t, c.hub.statistics.BufferedBytes+c.hub.statistics.UnmergedBytes, int64(32<<20))
+					require.Less(t, c.hub.eventMemory.GetUsed(), int64(32<<20))
 				}
 				stall(c, false)
 				c.runRound(c.shards[2])
@@ -142,7 +142,7 @@ func TestSuspendedReplayMeasuresItsWriteRate(t *testing.T) {
 		c.create(Request{Span: getNamespaceSpan(100 + index), StartRevision: 1})
 	}
 	m.putEachMillisecond(3, 1, settleTime)
-	require.True(t, m.hub.topicsBySpan[w.Span][0].isSuspended)
+	require.True(t, m.hub.topicsBySpan[w.Span][0].isSuspended())
 	m.putEachMillisecond(3, 1, lag+time.Second)
 	require.Less(t, len(c.selectExpected(w, m.revision)), 100)
 }

@@ -89,7 +89,7 @@ func TestReplayOfUnevenHistoryIsExactAndBounded(t *testing.T) {
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	require.True(t, m.RunUntil(10*time.Second, func() bool {
 		// A sole topic may hold half of 1.25 × bufferBytes.
-		require.LessOrEqual(t, m.hub.statistics.BufferedBytes+m.hub.statistics.UnmergedBytes, int64(bufferBytes*5/8))
+		require.LessOrEqual(t, m.hub.eventMemory.GetUsed(), int64(bufferBytes*5/8))
 		return w.eventCount == len(m.events)
 	}))
 	m.RunFor(3 * time.Second)

@@ -26,17 +26,17 @@ func (h *Hub) evictLargestTopics() {
 	}
 	assembling := h.selectAssemblingTopic()
 	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool {
-		return t.getSize() == 0 || (t.isSuspended && h.getUsedBytes() <= minReplayBytes)
+		return t.GetSize() == 0 || (t.isSuspended() && h.eventMemory.GetUsed() <= minReplayBytes)
 	})
-	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.getSize(), a.getSize()) })
+	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.GetSize(), a.GetSize()) })
 	for _, t := range topics {
 		if h.getFreeShare() >= targetFreeShare {
 			return
 		}
 		_, highest, _ := t.findWatcherOffsets()
-		size := t.getSize()
-		switch t.trimLog(highest); {
-		case t.getSize() <= size/2:
+		size := t.GetSize()
+		switch t.TrimLog(highest); {
+		case t.GetSize() <= size/2:
 		case t == assembling:
 			t.keepNextRevision()
 		default:
@@ -47,15 +47,15 @@ func (h *Hub) evictLargestTopics() {
 
 // evictStalledTopics keeps the topics that wait for an unreachable shard from occupying the memory of the others.
 func (h *Hub) evictStalledTopics(now time.Duration) {
-	remainingBytes := max(int64(maxStalledShare*float64(h.getEventLimit())), minReplayBytes)
+	remainingBytes := max(int64(maxStalledShare*float64(h.eventMemory.GetLimit())), minReplayBytes)
 	assembling := h.selectAssemblingTopic()
 	for _, t := range h.topics {
 		switch {
-		case t.unmergedBytes == 0 || t.log.through > t.stallStart.revision:
-			t.stallStart = revisionSample{now, t.log.through}
+		case t.GetUnmergedBytes() == 0 || t.Log.Through > t.stallStart.revision:
+			t.stallStart = revisionSample{now, t.Log.Through}
 		case now-t.stallStart.time < stalledTopicTimeout || t == assembling || !t.hasLiveWatcher():
-		case t.unmergedBytes <= remainingBytes:
-			remainingBytes -= t.unmergedBytes
+		case t.GetUnmergedBytes() <= remainingBytes:
+			remainingBytes -= t.GetUnmergedBytes()
 		default:
 			t.evictEvents()
 		}
@@ -67,7 +67,7 @@ func (h *Hub) evictStalledTopics(now time.Duration) {
 func (h *Hub) selectAssemblingTopic() (selected *topic) {
 	for _, t := range h.topics {
 		switch {
-		case t.unmergedBytes == 0 || !slices.ContainsFunc(t.sources, (*source).lacksNextRevision) || !slices.ContainsFunc(t.sources, (*source).hasNextRevision):
+		case t.GetUnmergedBytes() == 0 || !slices.ContainsFunc(t.sources, (*source).lacksNextRevision) || !slices.ContainsFunc(t.sources, (*source).hasNextRevision):
 		case t.slowShard == nil && !slices.ContainsFunc(t.sources, (*source).awaitsSlowRead):
 			return t
 		case selected == nil:
@@ -78,39 +78,40 @@ func (h *Hub) selectAssemblingTopic() (selected *topic) {
 }
 
 func (s *source) hasNextRevision() bool {
-	return len(s.unmerged.events) > 0 && s.unmerged.events[0].revision == s.topic.log.through+1
+	return s.GetNextEvent().Revision == s.topic.Log.Through+1
 }
 
 func (s *source) lacksNextRevision() bool {
-	return s.isEvicted() && s.evictedRevision == s.topic.log.through+1
+	return s.isEvicted() && s.evictedRevision == s.topic.Log.Through+1
 }
 
 func (s *source) awaitsSlowRead() bool {
-	return len(s.gaps) > 0 && s.gaps[0].read != nil && s.gaps[0].read.slowShard != nil
+	gaps := s.ListGaps()
+	return len(gaps) > 0 && gaps[0].Read != nil && gaps[0].Read.(*historyRead).slowShard != nil
 }
 
 // keepNextRevision evicts all events but those that directly follow the log. If they exceed the limit, no later
 // attempt could deliver them, and the watchers that need them expire.
 func (t *topic) keepNextRevision() {
-	after := t.log.through
-	if t.evictEventsAbove(after + 1); t.unmergedBytes > max(t.hub.getEventLimit(), minRevisionBytes) {
+	after := t.Log.Through
+	if t.evictEventsAbove(after + 1); t.GetUnmergedBytes() > max(t.hub.eventMemory.GetLimit(), minRevisionBytes) {
 		t.visitWatchers(func(w *watcher) { w.handleCompaction(after, after+2) })
 		t.evictEvents()
 	}
 }
 
-func (t *topic) evictEvents() { t.evictEventsAbove(t.log.through) }
+func (t *topic) evictEvents() { t.evictEventsAbove(t.Log.Through) }
 
 // evictEventsAbove empties the log, drops the unmerged events above revision and suspends the topic.
 func (t *topic) evictEventsAbove(revision domain.Revision) {
-	size, readCount := t.getSize(), t.readCount
+	size, readCount := t.GetSize(), t.readCount
 	for _, s := range t.sources {
 		s.evictEventsAbove(revision)
 	}
-	t.trimLog(t.log.endOffset)
+	t.TrimLog(t.Log.EndOffset)
 	// Marking an unchanged topic would repeat the eviction without end.
-	if t.wasEvicted = true; !t.isSuspended || t.getSize() < size || t.readCount < readCount {
-		t.setSuspended(true)
+	if t.wasEvicted = true; !t.isSuspended() || t.GetSize() < size || t.readCount < readCount {
+		t.changeState(suspendFeeds)
 	}
 }
 
@@ -118,29 +119,20 @@ func (t *topic) evictEventsAbove(revision domain.Revision) {
 // event, it keeps the read of its first gap.
 func (s *source) evictEventsAbove(revision domain.Revision) {
 	s.disconnect()
-	retained := s.takeEvents(nil, revision)
-	if events := s.unmerged.events; len(events) > 0 {
-		s.discardEvents()
-		s.evictedRevision, s.evictedBytes, s.minEnd = events[0].revision, events[0].size, events[0].revision-1
-	} else if len(s.gaps) > 0 {
-		first := s.gaps[0]
-		s.discardGaps(1)
-		s.topic.addUnmergedBytes(-first.following.size)
-		first.following, s.minEnd = eventRun{}, first.through
-	}
-	for _, event := range retained {
-		s.appendEvent(&s.unmerged, event)
+	if first := s.DiscardEventsAbove(revision); first.Shared != nil {
+		// Without a width, the next read reaches the next event however distant it is.
+		s.evictedRevision, s.evictedBytes, s.readWidth = first.Revision, first.Size, 0
 	}
 }
 
 // isEvicted reports whether the source's next event is the one at evictedRevision.
-func (s *source) isEvicted() bool { return s.getClosedRevision() < s.evictedRevision }
+func (s *source) isEvicted() bool { return s.GetClosedRevision() < s.evictedRevision }
 
 // findMergeableRevision returns the highest revision whose evicted events the topic could merge at once.
 func (t *topic) findMergeableRevision() domain.Revision {
 	revision := cluster.MaxRevision
 	for _, s := range t.sources {
-		revision = min(revision, max(s.getClosedRevision(), s.evictedRevision))
+		revision = min(revision, max(s.GetClosedRevision(), s.evictedRevision))
 	}
 	return revision
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 const (
@@ -165,7 +166,7 @@ func (f *feed) close() {
 		f.unsubscribe()
 		f.hub.feedIndex.Remove(f.indexEntry)
 		f.hub.feedBytes -= f.getCost()
-		f.hub.statistics.CachedBytes -= f.values.size
+		f.hub.cachedValues.Add(-f.values.size)
 		f.values = valueCache{}
 	}
 }
@@ -281,9 +282,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	for len(events) > 0 && events[0].Current.ModRevision <= f.through {
 		events = events[1:]
 	}
-	h.statistics.CachedBytes -= f.values.size
+	h.cachedValues.Add(-f.values.size)
 	missing := f.values.completeEvents(events)
-	h.statistics.CachedBytes += f.values.size
+	h.cachedValues.Add(f.values.size)
 	switch {
 	case missing > 0 && !failpoint.IsEnabled("omitted-previous-value-stays-empty"):
 		f.addGap(update.Through, missing)
@@ -307,7 +308,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 // addGap reports that the events up to through are lost, and the cached values up to missing.
 func (f *feed) addGap(through, missing domain.Revision) {
 	for _, s := range f.sources {
-		s.addGap(through)
+		s.requireHistory(through)
 	}
 	if f.through == 0 {
 		return
@@ -333,12 +334,12 @@ func (f *feed) publishEvents(events []domain.Event) {
 			}
 		}
 		if len(matches) > 0 {
-			shared := newSizedEvent(events[index])
+			shared := merge.NewEvent(events[index])
 			for _, s := range matches {
-				shared.event.WatcherCount += len(s.topic.watchers)
+				shared.Shared.WatcherCount += len(s.topic.watchers)
 			}
 			for _, s := range matches {
-				s.addFeedEvent(shared)
+				s.handleFeedEvent(shared)
 			}
 		}
 	}
@@ -355,7 +356,7 @@ func suspendExtraSources(sources []*source) []*source {
 		} else {
 			s.topic.hub.statistics.Suspensions++
 			s.topic.hasExcessOverlap = true
-			s.topic.setSuspended(true)
+			s.topic.changeState(suspendFeeds)
 		}
 	}
 	return remaining

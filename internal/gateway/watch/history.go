@@ -51,7 +51,7 @@ func (t *topic) requestTurn() {
 	switch {
 	case t.hasExcessOverlap:
 		t.hub.overlapReads.addTopic(t)
-	case t.lastCurrentTime > 0 || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }):
+	case t.lastCurrentTime > 0 || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.Log.Through }):
 		t.hub.urgentReads.addTopic(t)
 	default:
 		t.hub.bulkReads.addTopic(t)
@@ -62,10 +62,10 @@ func (t *topic) requestTurn() {
 func (t *topic) startReads(scheduler *readScheduler) bool {
 	h, previousCount := t.hub, t.readCount
 	_, highest, hasWatcher := t.findWatcherOffsets()
-	if !hasWatcher || len(t.sources) == 0 || t.log.endOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
+	if !hasWatcher || len(t.sources) == 0 || t.Log.EndOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
 		return false
 	}
-	if t.isSuspended && !t.hasGaps() {
+	if t.isSuspended() && !t.hasGaps() {
 		t.extendOrEndSuspension()
 	}
 	if !t.checkFeedHealth() || scheduler.waitForSlowShard(t) {
@@ -76,9 +76,9 @@ func (t *topic) startReads(scheduler *readScheduler) bool {
 	for _, s := range t.sources {
 		switch index := s.findUnreadGap(); {
 		case index < 0:
-		case index == 0 && len(s.unmerged.events) == 0 && (!s.isEvicted() || s.evictedRevision <= mergeable):
+		case index == 0 && s.GetClosedBytes() == 0 && (!s.isEvicted() || s.evictedRevision <= mergeable):
 			s.startRead(scheduler, index)
-		case selected == nil || s.gaps[index].after < selected.gaps[selectedIndex].after:
+		case selected == nil || s.ListGaps()[index].After < selected.ListGaps()[selectedIndex].After:
 			selected, selectedIndex = s, index
 		}
 	}
@@ -92,7 +92,7 @@ func (t *topic) startReads(scheduler *readScheduler) bool {
 func (s *source) hasMemoryToReadAhead(scheduler *readScheduler) bool {
 	h := s.topic.hub
 	if s.isEvicted() {
-		return float64(h.getFreeBytes()-scheduler.activeBytes-s.evictedBytes) > targetFreeShare*float64(h.getEventLimit())
+		return float64(h.eventMemory.GetHeadroom()-scheduler.activeBytes-s.evictedBytes) > targetFreeShare*float64(h.eventMemory.GetLimit())
 	}
 	return h.hasSpareMemory()
 }
@@ -105,16 +105,16 @@ func (t *topic) extendOrEndSuspension() {
 	for _, s := range t.sources {
 		roundTrip = max(roundTrip, h.getShardRoundTrip(s.route.Shard))
 	}
-	isQuiet := t.hasExcessOverlap && t.extensionOffset == t.log.endOffset
-	if t.extensionOffset = t.log.endOffset; !isQuiet && h.measureAge(t.log.through) > maxResubscribeLag+extensionRoundTripCount*roundTrip {
-		t.target = max(t.target, h.revisions.GetKnownRevision())
+	isQuiet := t.hasExcessOverlap && t.extensionOffset == t.Log.EndOffset
+	if t.extensionOffset = t.Log.EndOffset; !isQuiet && h.measureAge(t.Log.Through) > maxResubscribeLag+extensionRoundTripCount*roundTrip {
+		t.RaiseTarget(h.revisions.GetKnownRevision())
 		h.markChanged(t)
 		return
 	}
 	// Other topics may have taken the free memory since the last merge. An excess that remains after limitSize
 	// is unsent, and sending it marks the topic as changed.
 	if t.limitSize(); !t.hasExcessEvents() {
-		t.setSuspended(false)
+		t.changeState(resumeFeeds)
 	}
 }
 
@@ -145,14 +145,14 @@ func (s *source) getDecodedRatio() int64 { return max(s.decodedRatio, decodedSiz
 func (s *source) findUnreadGap() int {
 	replyBytes := s.getDecodedRatio() * s.getReplyLimit(s.readWidth > 0)
 	factor := min(1+int64(s.topic.hub.getShardRoundTrip(s.route.Shard)/readAheadRoundTrip), maxReadAheadFactor)
-	precedingBytes := s.unmerged.size
-	for index, g := range s.gaps {
+	precedingBytes := s.GetClosedBytes()
+	for index, g := range s.ListGaps() {
 		if precedingBytes >= factor*maxReadAheadCount*replyBytes {
 			break
-		} else if g.read == nil {
+		} else if g.Read == nil {
 			return index
 		}
-		precedingBytes += replyBytes + g.following.size
+		precedingBytes += replyBytes + g.GetFollowingBytes()
 	}
 	return -1
 }
@@ -160,12 +160,12 @@ func (s *source) findUnreadGap() int {
 func (s *source) startRead(scheduler *readScheduler, index int) {
 	t, h := s.topic, s.topic.hub
 	// A small remainder is not worth a read of its own.
-	if g := s.gaps[index]; s.readWidth > 0 && s.readWidth+s.readWidth/4 < g.through-g.after {
-		s.splitGap(index, g.after+s.readWidth)
+	if g := s.ListGaps()[index]; s.readWidth > 0 && s.readWidth+s.readWidth/4 < g.Through-g.After {
+		s.SplitGap(index, g.After+s.readWidth)
 	}
-	g := s.gaps[index]
+	g := s.ListGaps()[index]
 	request := wire.ChangesRequest{
-		Span: s.route.Span, After: g.after, Through: g.through, Closed: g.through, CompactRevision: h.state.CompactRevision,
+		Span: s.route.Span, After: g.After, Through: g.Through, Closed: g.Through, CompactRevision: h.state.CompactRevision,
 		MaxBytes: s.getReplyLimit(s.readWidth > 0), IsUrgent: scheduler.isUrgent,
 	}
 	h.statistics.HistoryReads++
@@ -173,24 +173,24 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 	if index == 0 && s.isEvicted() {
 		expectedBytes = max(expectedBytes, s.evictedBytes)
 	}
-	g.read = scheduler.startRead(s, expectedBytes, func(task *eventloop.Task) {
+	g.Read = scheduler.startRead(s, expectedBytes, func(task *eventloop.Task) {
 		reply, readSpan := h.readChanges(task, request)
 		// readSpan is narrower if the route has been split, and the source is about to be replaced.
 		isValid := reply.Status == wire.StatusOK && reply.Through > request.After && readSpan == request.Span
 		if !isValid && reply.Status != wire.StatusCompacted {
 			task.Sleep(historyRetryDelay)
 		}
-		g.read.release()
-		g.read = nil
+		g.Read.(*historyRead).release()
+		g.Read = nil
 		if isValid {
 			h.statistics.HistoryEvents += uint64(len(reply.Events))
 			s.updateReadWidth(&request, reply)
-			s.fillGap(g, reply.Events, reply.Through)
+			s.FillGap(g, reply.Events, reply.Through)
 			// An eviction must not come between the last necessary reply and its delivery.
-			t.merge()
+			t.mergeEvents()
 		} else if reply.Status == wire.StatusCompacted {
 			t.visitWatchers(func(w *watcher) { w.handleCompaction(request.After, reply.CompactRevision) })
-			h.expireDeferredWatchers(t.span, request.After, reply.CompactRevision)
+			h.admission.expireDeferredWatchers(t.span, request.After, reply.CompactRevision)
 		}
 		h.markChanged(t)
 	})

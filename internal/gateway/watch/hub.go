@@ -8,7 +8,8 @@
 //     from stored history. That is the single remedy for old start revisions, slow clients, lost updates, failover
 //     and moves.
 //   - A topic merges the sources that cover a span, once, into a gapless log. A watcher is a revision in that
-//     log. One that is below the log gets a topic of its own, until the two meet.
+//     log. One that is below the log gets a topic of its own, until the two meet. Package merge orders the
+//     events; topicState, admission and the retention limits decide only where they come from, and when.
 //   - A Stream carries the responses of many watchers to one client, under flow control.
 //
 // Everything belongs to the event loop, except that the responses given to a Sink are immutable
@@ -28,6 +29,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
@@ -125,9 +127,8 @@ type Hub struct {
 	// topics and feeds are in creation order, which keeps iteration deterministic.
 	topics       []*topic
 	topicsBySpan map[keyspace.Span][]*topic
-	// excessSourceBytes is the sum of getExcessSourceBytes over the topics.
-	excessSourceBytes int64
-	feeds             []*feed
+	admission    *admission
+	feeds        []*feed
 	// feedBytes is the sum of getCost over the open feeds.
 	feedBytes int
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
@@ -140,13 +141,16 @@ type Hub struct {
 	changedTopics []*topic
 	scheduleMerge func()
 	// extraCopyCount is the part of maxExtraCopyCount that the feeds have used since the last merge.
-	extraCopyCount int
-	// mergeBuffer is empty between merges.
-	mergeBuffer            []sizedEvent
+	extraCopyCount         int
 	urgentReads, bulkReads *readScheduler
 	// overlapReads serves the topics with hasExcessOverlap, which would otherwise delay the reads of all others.
 	overlapReads *readScheduler
 	statistics   Statistics
+	// buffers is the parent of all budgets that Options.BufferBytes sizes. It has no limit of its own.
+	buffers *flowcontrol.Budget
+	// eventMemory is charged by events, and cachedValues by the valueCache of each feed.
+	eventMemory, cachedValues *flowcontrol.Budget
+	events                    *merge.Pool
 	// unread is the parent of each stream's window. It counts each of sharedEvents once.
 	unread               *flowcontrol.Budget
 	memoryQueues         [responseClassCount]memoryQueue
@@ -171,7 +175,10 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
-	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
+	h.buffers = flowcontrol.NewBudget(flowcontrol.Unlimited)
+	h.eventMemory, h.cachedValues = h.buffers.NewChild(h.options.BufferBytes*5/4, 1), h.buffers.NewChild(h.options.BufferBytes/cacheBufferShare, 1)
+	h.events, h.admission = merge.NewPool(h.eventMemory), newAdmission(h)
+	h.unread, h.watchMemory = h.buffers.NewChild(h.options.BufferBytes, 1), h.options.newWatchMemory()
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
@@ -196,6 +203,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
 	statistics.Streams, statistics.MaxWatches, statistics.UnreadBytes = h.streams.Len(), h.options.MaxWatches, h.unread.GetUsed()
+	statistics.BufferedBytes, statistics.UnmergedBytes, statistics.CachedBytes = h.events.Logs.GetUsed(), h.events.Unmerged.GetUsed(), h.cachedValues.GetUsed()
 	for _, f := range h.feeds {
 		if f.id != 0 {
 			statistics.Feeds++
@@ -262,7 +270,7 @@ func (h *Hub) mergeChangedTopics() {
 	for index := 0; index < len(h.changedTopics); index++ {
 		t := h.changedTopics[index]
 		t.isChanged = false
-		t.merge()
+		t.mergeEvents()
 		t.limitSize()
 		t.awaitSources()
 	}
@@ -277,8 +285,8 @@ func (h *Hub) runMaintenance() {
 	now := h.loop.GetTime()
 	h.endStalledStreams(now)
 	h.closeUnusedTopics()
-	h.deferStalledTopics(now)
-	h.admitDeferredTopics()
+	h.admission.deferStalledTopics(now)
+	h.admission.admitDeferredTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {
 			t.lastCurrentTime, t.hasExcessOverlap = now, false

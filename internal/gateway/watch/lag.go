@@ -33,7 +33,7 @@ func (h *Hub) MeasureLag() (lag Lag) {
 		lag.Feed = max(lag.Feed, f.lag.GetLag())
 	}
 	for _, t := range h.topics {
-		isBehind := t.isBehind() || t.isDeferred
+		isBehind := t.isBehind() || t.isDeferred()
 		for _, w := range t.watchers {
 			if isBehind || w.state != stateLive {
 				lag.BehindCount, lag.History = lag.BehindCount+1, max(lag.History, w.measureLag())
@@ -48,8 +48,8 @@ func (w *watcher) measureLag() time.Duration {
 	t, position, since := w.topic, w.getPosition(), w.pace.creation.time
 	if w.state == stateLive {
 		since = max(since, t.lastCurrentTime)
-	} else if index := t.log.findIndexAfter(position); position >= t.log.after && index < len(t.log.events) {
-		position = t.log.getRevision(index) - 1
+	} else if index := t.Log.FindIndexAfter(position); position >= t.Log.After && index < len(t.Log.Events) {
+		position = t.Log.GetRevision(index) - 1
 	}
 	return min(t.hub.measureAge(position), t.hub.loop.GetTime()-since)
 }

@@ -46,15 +46,15 @@ func TestWatchesOfADeadShardReleaseTheirEventsAndReadThemOnce(t *testing.T) {
 	m.shards[3].isDown = true
 	c := m.openClient()
 	c.resumeTypeWatches(watchCount)
-	isAboveLimit := func() bool { return m.hub.getFreeBytes() < 0 }
+	isAboveLimit := func() bool { return m.hub.eventMemory.GetHeadroom() < 0 }
 	m.RunFor(settleTime)
 	m.put(2)
 	m.RunFor(settleTime)
-	require.False(t, m.RunUntil(30*time.Second, isAboveLimit), "%d bytes", m.hub.getUsedBytes())
-	require.LessOrEqual(t, m.hub.getUsedBytes(), m.hub.getEventLimit()/8)
+	require.False(t, m.RunUntil(30*time.Second, isAboveLimit), "%d bytes", m.hub.eventMemory.GetUsed())
+	require.LessOrEqual(t, m.hub.eventMemory.GetUsed(), m.hub.eventMemory.GetLimit()/8)
 	require.LessOrEqual(t, m.readEventCount, 2*watchCount)
 	m.shards[3].isDown = false
-	require.False(t, m.RunUntil(20*time.Second, isAboveLimit), "%d bytes", m.hub.getUsedBytes())
+	require.False(t, m.RunUntil(20*time.Second, isAboveLimit), "%d bytes", m.hub.eventMemory.GetUsed())
 	c.requireComplete()
 }
 
@@ -69,7 +69,7 @@ func TestReplayOfManyRoutesWithLargeEventsStaysWithinTheLimit(t *testing.T) {
 	}
 	c := m.openClient()
 	c.create(Request{Span: typeSpan, StartRevision: 1})
-	require.False(t, m.RunUntil(10*time.Second, func() bool { return m.hub.getFreeBytes() < 0 }), "%d bytes", m.hub.getUsedBytes())
+	require.False(t, m.RunUntil(10*time.Second, func() bool { return m.hub.eventMemory.GetHeadroom() < 0 }), "%d bytes", m.hub.eventMemory.GetUsed())
 	c.requireComplete()
 	require.Less(t, m.readEventCount, 4*len(m.events))
 }
@@ -121,7 +121,7 @@ func TestSharedRevisionIsDeliveredOrExpiresItsWatches(t *testing.T) {
 		}
 		c := m.openClient()
 		c.resumeTypeWatches(5)
-		require.False(t, m.RunUntil(5*time.Second, func() bool { return m.hub.getUsedBytes() > 24<<20 }))
+		require.False(t, m.RunUntil(5*time.Second, func() bool { return m.hub.eventMemory.GetUsed() > 24<<20 }))
 		c.requireComplete()
 		for _, w := range c.watches {
 			require.Equal(t, isExpired, w.compactRevision > m.revision)

@@ -31,8 +31,8 @@ func hasProtobufValue(event *etcdwire.Event) bool {
 
 // endsWithProtobufValue is hasProtobufValue for the last event of the log, which it decodes once for all watchers.
 func (t *topic) endsWithProtobufValue() bool {
-	if last := len(t.log.events) - 1; t.log.getRevision(last) != t.decodedRevision {
-		t.decodedRevision, t.isProtobuf = t.log.getRevision(last), hasProtobufValue(t.log.events[last])
+	if last := len(t.Log.Events) - 1; t.Log.GetRevision(last) != t.decodedRevision {
+		t.decodedRevision, t.isProtobuf = t.Log.GetRevision(last), hasProtobufValue(t.Log.Events[last])
 	}
 	return t.isProtobuf
 }
@@ -88,16 +88,16 @@ func (p *pace) needsCheck() bool {
 // A client that has listed the span has also shown that it decodes those objects at listRate. That applies
 // until the watcher is live.
 func (w *watcher) getCatchUpRate(now writeCount) float64 {
-	h, log := w.topic.hub, &w.topic.log
+	h, log := w.topic.hub, &w.topic.Log
 	minRate := h.options.CatchUpBytesPerSecond
 	if w.pace.isProtobuf {
 		minRate *= protobufPaceFactor
 	}
 	pastRate := now.getRateSince(w.pace.creation)
-	if last := len(log.events) - 1; last > 0 {
-		startTime, isKnown := h.timeline.estimateTime(log.getRevision(0), now.time)
-		if endTime, _ := h.timeline.estimateTime(log.getRevision(last)-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
-			pastRate = 2*float64(log.offsets[last]-log.offsets[0])/(endTime-startTime).Seconds() - w.topic.writes.rate
+	if last := len(log.Events) - 1; last > 0 {
+		startTime, isKnown := h.timeline.estimateTime(log.GetRevision(0), now.time)
+		if endTime, _ := h.timeline.estimateTime(log.GetRevision(last)-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
+			pastRate = 2*float64(log.GetOffset(last)-log.GetOffset(0))/(endTime-startTime).Seconds() - w.topic.writes.rate
 		}
 	}
 	return max(float64(minRate), w.topic.writes.rate, pastRate, w.pace.listRate-w.topic.writes.rate)
@@ -109,14 +109,14 @@ func (w *watcher) isNearlyLive() bool {
 	if w.position >= w.creationRevision {
 		maxLag = maxUnpacedLag
 	}
-	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*maxLag.Seconds() && !t.isBehind()
+	return w.position >= t.Log.After && float64(t.Log.GetSizeAfter(w.position)) <= t.writes.rate*maxLag.Seconds() && !t.isBehind()
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is catching up too fast.
 func (w *watcher) waitForPace() bool {
 	loop, p := w.topic.hub.loop, &w.pace
 	now := w.topic.countWrites(loop.GetTime())
-	if len(w.topic.log.events) > 0 && p.isOverLimit {
+	if len(w.topic.Log.Events) > 0 && p.isOverLimit {
 		p.isProtobuf = w.topic.endsWithProtobufValue()
 	}
 	rate := w.getCatchUpRate(now)

@@ -120,7 +120,7 @@ func (w *watcher) leaveProgressRound() {
 // sequencer may not have reached.
 func (w *watcher) getReportablePosition() domain.Revision {
 	position := w.getPosition()
-	if position == w.StartRevision-1 && position > max(w.topic.log.through-1, w.topic.hub.revisions.GetKnownRevision()) {
+	if position == w.StartRevision-1 && position > max(w.topic.Log.Through-1, w.topic.hub.revisions.GetKnownRevision()) {
 		return 0
 	}
 	return position
@@ -137,7 +137,8 @@ func (w *watcher) sendProgress() {
 func (w *watcher) awaitProgress(revision domain.Revision) {
 	t := w.topic
 	w.progressTarget, w.lastProgressTarget = cmp.Or(w.progressTarget, revision), max(w.lastProgressTarget, revision)
-	t.hasProgressWaiters, t.target = true, max(t.target, revision)
+	t.hasProgressWaiters = true
+	t.RaiseTarget(revision)
 	t.hub.markChanged(t)
 }
 

@@ -161,8 +161,8 @@ func TestWatchesOfManyPartsAreExactUnderRandomFaults(t *testing.T) {
 				m.gateway.Run(c.stream.Close)
 			}
 			m.RunFor(time.Second)
-			require.Zero(t, m.hub.excessSourceBytes)
-			require.Zero(t, m.hub.getUsedBytes())
+			require.Zero(t, m.hub.buffers.GetUsed())
+			require.Zero(t, m.hub.eventMemory.GetUsed())
 			require.Empty(t, m.hub.topics)
 		})
 	}

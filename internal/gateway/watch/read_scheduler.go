@@ -131,7 +131,8 @@ func (r *historyRead) release() {
 	}
 }
 
-func (r *historyRead) cancel() {
+// Cancel ends the read without a result.
+func (r *historyRead) Cancel() {
 	r.task.Cancel()
 	r.release()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 // All responses with an event are sent from one encoding of it. A window counts each response in full, but the hub
@@ -63,7 +64,7 @@ func (s *Stream) chargeResponse(events []*etcdwire.Event, size int64, class, res
 	h, window := s.hub, &s.window
 	endOffset := window.readBytes + window.unread.GetUsed()
 	for index := 0; index < len(events) && size >= minSharedEventBytes; index++ {
-		byteCount := getEventSize(events[index])
+		byteCount := merge.GetEventSize(events[index])
 		if byteCount < minSharedEventBytes {
 			continue
 		}

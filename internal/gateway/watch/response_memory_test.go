@@ -11,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 func TestUnreadStreamsStayWithinTheLimitAndStarveNoReader(t *testing.T) {
@@ -282,7 +283,7 @@ func TestKnownIssueFirstSlowTransfersOfSeparateEventsDelayAFastStream(t *testing
 // An unread response would otherwise retain every event of the log's array.
 func TestResponseDoesNotAliasTheTopicLog(t *testing.T) {
 	logged := []*etcdwire.Event{{}, {}}
-	sent := new(watcher).filterEvents(logged[:1])
+	sent := (&merge.Log{Events: logged}).SelectEvents(0, 1, false, false)
 	require.Len(t, sent, 1)
 	require.Same(t, logged[0], sent[0])
 	require.NotSame(t, &logged[0], &sent[0])

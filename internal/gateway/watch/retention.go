@@ -26,44 +26,34 @@ const (
 	minReplayBytes = 1 << 20
 )
 
-func (h *Hub) getEventLimit() int64 { return h.options.BufferBytes * 5 / 4 }
-
-func (h *Hub) getFreeBytes() int64 {
-	return h.getEventLimit() - h.getUsedBytes()
+func (h *Hub) getFreeShare() float64 {
+	return float64(h.eventMemory.GetHeadroom()) / float64(h.eventMemory.GetLimit())
 }
-
-func (h *Hub) getUsedBytes() int64 { return h.statistics.BufferedBytes + h.statistics.UnmergedBytes }
-
-func (h *Hub) getFreeShare() float64 { return float64(h.getFreeBytes()) / float64(h.getEventLimit()) }
 
 func (h *Hub) hasSpareMemory() bool { return h.getFreeShare() > readAheadFreeShare }
 
-func (t *topic) getSize() int64 { return t.log.getSize() + t.unmergedBytes }
-
 // hasExcessEvents reports whether the topic holds more than remains free, also after an eviction.
 func (t *topic) hasExcessEvents() bool {
-	return t.getSize() > max(t.hub.getFreeBytes(), int64(minFreeShare*float64(t.hub.getEventLimit())))
+	return t.GetSize() > max(t.hub.eventMemory.GetHeadroom(), int64(minFreeShare*float64(t.hub.eventMemory.GetLimit())))
 }
 
 // isLikelyToRetain reports whether the events after position are safe from the next calls of limitSize.
 func (t *topic) isLikelyToRetain(position domain.Revision) bool {
-	return t.log.getSizeAfter(position)+t.unmergedBytes <= max(t.hub.getFreeBytes(), 0)/2
+	return t.Log.GetSizeAfter(position)+t.GetUnmergedBytes() <= max(t.hub.eventMemory.GetHeadroom(), 0)/2
 }
 
 // findWatcherOffsets returns the range of the log's offsets at which watchers continue. Without a watcher in or
 // above the log, both are its end.
 func (t *topic) findWatcherOffsets() (lowest, highest int64, hasWatcher bool) {
-	log := &t.log
-	minPosition, maxPosition := log.through, log.after
+	log := &t.Log
+	minPosition, maxPosition := log.Through, log.After
 	for _, w := range t.watchers {
-		if position := w.getPosition(); position >= log.after {
+		if position := w.getPosition(); position >= log.After {
 			minPosition, maxPosition, hasWatcher = min(minPosition, position), max(maxPosition, position), true
 		}
 	}
-	return log.getOffset(log.findIndexAfter(minPosition)), log.getOffset(log.findIndexAfter(max(minPosition, maxPosition))), hasWatcher
+	return log.GetOffset(log.FindIndexAfter(minPosition)), log.GetOffset(log.FindIndexAfter(max(minPosition, maxPosition))), hasWatcher
 }
-
-func (t *topic) trimLog(offset int64) { t.hub.statistics.BufferedBytes -= t.log.trimToOffset(offset) }
 
 func (t *topic) limitSize() {
 	if !t.hasExcessEvents() {
@@ -71,12 +61,12 @@ func (t *topic) limitSize() {
 	}
 	_, highest, _ := t.findWatcherOffsets()
 	// Trimming copies the remaining events, so it must free a fixed part of them.
-	for t.hasExcessEvents() && highest > t.log.getOffset(0)+t.log.getSize()/8 {
-		t.trimLog(min(t.log.getOffset(0)+t.getSize()/4, highest))
+	for t.hasExcessEvents() && highest > t.Log.GetOffset(0)+t.Log.GetSize()/8 {
+		t.TrimLog(min(t.Log.GetOffset(0)+t.GetSize()/4, highest))
 	}
-	if t.hasExcessEvents() && !t.isSuspended {
+	if t.hasExcessEvents() && !t.isSuspended() {
 		t.hub.statistics.Suspensions++
-		t.setSuspended(true)
+		t.changeState(suspendFeeds)
 	}
 }
 
@@ -87,6 +77,6 @@ func (t *topic) trimBuffers(now time.Duration) {
 	}
 	t.writes.finishInterval(t.countWrites(now))
 	lowest, _, _ := t.findWatcherOffsets()
-	t.trimLog(min(t.trimOffset, lowest))
-	t.trimOffset = t.log.endOffset
+	t.TrimLog(min(t.trimOffset, lowest))
+	t.trimOffset = t.Log.EndOffset
 }

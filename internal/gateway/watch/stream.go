@@ -187,7 +187,7 @@ func (s *Stream) findRefusalReason(request Request) string {
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
 	case !s.hub.watchMemory.hasHeadroom(s.findOwner(request), request.getCost()):
 		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
-	case s.hub.shouldRefuseSpan(request.Span):
+	case s.hub.admission.shouldRefuseSpan(request.Span):
 		return "kshard: the gateway has reached its limit of watches on ranges with many parts; raise its --memory-limit or add gateways"
 	}
 	return ""
@@ -212,8 +212,8 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 
 	h, isResumed := s.hub, request.StartRevision != 0
 	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
-	t := h.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
-	t.merge()
+	t := h.admission.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
+	t.mergeEvents()
 	w := &watcher{
 		Request: request, stream: s, streamIndex: len(s.watchers),
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,

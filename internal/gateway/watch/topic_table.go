@@ -13,7 +13,7 @@ const maxSearchedTopics = 64
 
 // canServe reports whether a watcher at position would neither miss events nor wait for the replay of older ones.
 func (t *topic) canServe(position domain.Revision) bool {
-	return t.log.after <= position && (position <= t.log.through || t.isCurrent())
+	return t.Log.After <= position && (position <= t.Log.Through || t.isCurrent())
 }
 
 func (h *Hub) listSearchedTopics(span keyspace.Span) []*topic {
@@ -22,15 +22,15 @@ func (h *Hub) listSearchedTopics(span keyspace.Span) []*topic {
 }
 
 func listAttachedTopics(siblings []*topic) []*topic {
-	return slices.DeleteFunc(slices.Clone(siblings), func(t *topic) bool { return t.isDeferred })
+	return slices.DeleteFunc(slices.Clone(siblings), func(t *topic) bool { return t.isDeferred() })
 }
 
-func compareLogEnds(a, b *topic) int { return cmp.Compare(a.log.through, b.log.through) }
+func compareLogEnds(a, b *topic) int { return cmp.Compare(a.Log.Through, b.Log.Through) }
 
 // selectTopic returns the most advanced of topics that is eligible, or nil.
 func selectTopic(topics []*topic, isEligible func(*topic) bool) (selected *topic) {
 	for _, t := range topics {
-		if isEligible(t) && (selected == nil || t.log.through > selected.log.through) {
+		if isEligible(t) && (selected == nil || t.Log.Through > selected.Log.Through) {
 			selected = t
 		}
 	}
@@ -41,34 +41,37 @@ func selectTopic(topics []*topic, isEligible func(*topic) bool) (selected *topic
 // Without memory for its sources, the topic is deferred and may start earlier.
 func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
 	siblings := h.listSearchedTopics(span)
-	if selected := selectTopic(siblings, func(t *topic) bool { return !t.isDeferred && t.canServe(position) }); selected != nil {
+	if selected := selectTopic(siblings, func(t *topic) bool { return !t.isDeferred() && t.canServe(position) }); selected != nil {
 		return selected
 	}
-	isDeferred := len(siblings) > 0 && h.lacksSourceMemory(span)
-	if selected := selectTopic(siblings, func(t *topic) bool { return isDeferred && t.isDeferred && t.log.after <= position }); selected != nil {
+	if len(siblings) == 0 || !h.admission.lacksSourceMemory(span) {
+		return h.addTopic(span, position, admitSources)
+	}
+	if selected := selectTopic(siblings, func(t *topic) bool { return t.isDeferred() && t.Log.After <= position }); selected != nil {
 		return selected
 	}
-	return h.addTopic(span, position, isDeferred)
+	return h.addTopic(span, position, deferSources)
 }
 
-func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, isDeferred bool) *topic {
+// addTopic opens a topic above position. transition is admitSources or deferSources.
+func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, transition topicTransition) *topic {
 	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
 	for _, t := range h.listSearchedTopics(span) {
 		writes.rate = max(writes.rate, t.writes.rate)
 	}
 	opened := &topic{
-		hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes,
-		isDeferred: isDeferred, admissionRevision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position},
+		hub: h, span: span, Merger: h.events.NewMerger(position), writes: writes,
+		admission: admissionRecord{revision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position}},
 	}
 	h.topics, h.topicsBySpan[span] = append(h.topics, opened), append(h.topicsBySpan[span], opened)
-	opened.attach()
+	opened.changeState(transition)
 	return opened
 }
 
 // mergeTopics moves watchers between topics of one span, so that those whose logs have met become one.
 func mergeTopics(siblings []*topic) {
 	for _, t := range siblings {
-		t.merge()
+		t.mergeEvents()
 	}
 	slices.SortStableFunc(siblings, compareLogEnds)
 	attached := listAttachedTopics(siblings)
@@ -108,7 +111,7 @@ func (h *Hub) closeUnusedTopics() {
 	}
 	for _, t := range h.topics {
 		if isUnused(t) {
-			t.close()
+			t.releaseMemory()
 		}
 	}
 	h.topics = slices.DeleteFunc(h.topics, isUnused)
@@ -126,7 +129,7 @@ func (h *Hub) replaceTopics() {
 	h.topics, h.topicsBySpan = nil, map[keyspace.Span][]*topic{}
 	for _, t := range replaced {
 		t.visitWatchers(func(w *watcher) { w.moveTo(h.openTopic(w.Span, w.getPosition())) })
-		t.close()
+		t.releaseMemory()
 	}
 }
 
@@ -134,14 +137,14 @@ func (h *Hub) replaceTopics() {
 func (h *Hub) reattachTopics() {
 	var detached []*topic
 	for _, t := range h.topics {
-		if len(t.sources) == 0 || t.isSuspended || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
+		if len(t.sources) == 0 || t.isSuspended() || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
 			detached = append(detached, t)
 		}
 	}
 	for _, t := range sortByStart(detached) {
-		if !t.isDeferred && t.shouldDeferGrowth() {
-			t.deferSources()
+		if !t.isDeferred() && h.admission.shouldDeferGrowth(t) {
+			t.revokeAdmission()
 		}
-		t.attach()
+		t.attachSources()
 	}
 }

@@ -94,16 +94,16 @@ func (c *valueCache) findRetirementRevision() domain.Revision {
 // retireValues tells the replica to send the previous values below from again.
 func (f *feed) retireValues(from domain.Revision) {
 	isRaised := from > f.values.from
-	f.hub.statistics.CachedBytes -= f.values.size
+	f.hub.cachedValues.Add(-f.values.size)
 	f.values.retireEntries(from)
-	f.hub.statistics.CachedBytes += f.values.size
+	f.hub.cachedValues.Add(f.values.size)
 	if isRaised && f.node != 0 {
 		f.sendSubscribe()
 	}
 }
 
 func (h *Hub) limitCachedValues() {
-	for h.statistics.CachedBytes > h.options.BufferBytes/cacheBufferShare {
+	for h.cachedValues.GetHeadroom() < 0 {
 		for _, f := range h.feeds {
 			f.retireValues(f.values.findRetirementRevision())
 		}

@@ -15,7 +15,7 @@ func (t *topic) hasWakeup() bool {
 	case t.isBehind():
 		return slices.ContainsFunc(t.sources, func(s *source) bool { return s.isWaiting }) || !t.hasLiveWatcher()
 	}
-	return !slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed || (s.getEnd() < t.target && !s.isWaiting) })
+	return !slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed || (s.GetEnd() < t.GetTarget() && !s.isWaiting) })
 }
 
 // hasWakeup reports whether some future callback will resume the watcher.
@@ -43,7 +43,7 @@ func (h *Hub) CheckWakeups() error {
 			}
 		}
 		if len(t.watchers) > 0 && !t.hasWakeup() {
-			return fmt.Errorf("nothing will advance the topic of span %v from revision %d (isSuspended %t, hasGaps %t)", t.span, t.log.through, t.isSuspended, t.hasGaps())
+			return fmt.Errorf("nothing will advance the topic of span %v from revision %d (state %d, hasGaps %t)", t.span, t.Log.Through, t.state, t.hasGaps())
 		}
 	}
 	return nil

@@ -65,7 +65,7 @@ func TestResumedWatchesOfManyPartsShareTheirReplays(t *testing.T) {
 	}
 	m.gateway.Run(c.stream.Close)
 	m.RunFor(time.Second)
-	require.Zero(t, m.hub.excessSourceBytes)
+	require.Zero(t, m.hub.buffers.GetUsed())
 }
 
 // resumeInDescendingOrder gives each watch its own client, and a start revision that no existing topic covers.
@@ -314,7 +314,7 @@ func TestUnreadReplaysOfManyPartsReleaseTheirSources(t *testing.T) {
 	}
 	unread := m.resumeInDescendingOrder(revisions[:6], true)
 	m.RunFor(time.Second)
-	require.True(t, m.hub.lacksSourceMemory(typeSpan))
+	require.True(t, m.hub.admission.lacksSourceMemory(typeSpan))
 	m.runWithBoundedSources(2 * stalledTopicTimeout)
 	require.NoError(t, m.checkConcurrentReplays(revisions[:5]))
 	for _, c := range unread {

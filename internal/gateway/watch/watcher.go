@@ -80,7 +80,7 @@ type watcher struct {
 // with its topic, without being visited.
 func (w *watcher) getPosition() domain.Revision {
 	if w.state == stateLive {
-		return max(w.position, w.topic.log.through)
+		return max(w.position, w.topic.Log.Through)
 	}
 	return w.position
 }
@@ -120,7 +120,7 @@ func (w *watcher) handleNewEvents(previousThrough domain.Revision, firstIndex in
 			w.sendEvents(firstIndex)
 		}
 	}
-	if w.state == stateLive && w.position < w.topic.log.through {
+	if w.state == stateLive && w.position < w.topic.Log.Through {
 		w.resume()
 	}
 }
@@ -129,16 +129,16 @@ func (w *watcher) handleNewEvents(previousThrough domain.Revision, firstIndex in
 func (w *watcher) resume() {
 	h := w.topic.hub
 	for w.state = stateSending; w.state == stateSending; {
-		switch log := &w.topic.log; {
-		case w.position >= log.through:
+		switch log := &w.topic.Log; {
+		case w.position >= log.Through:
 			w.state = stateLive
 		case !w.canSend():
 			w.awaitTurn()
 		case w.pace.needsCheck() && w.waitForPace():
-		case w.position < log.after && !failpoint.IsEnabled("watcher-stays-below-trimmed-log"):
+		case w.position < log.After && !failpoint.IsEnabled("watcher-stays-below-trimmed-log"):
 			w.moveTo(h.openTopic(w.Span, w.position))
 		default:
-			w.sendEvents(log.findIndexAfter(w.position))
+			w.sendEvents(log.FindIndexAfter(w.position))
 		}
 	}
 	if w.state == stateEnded {
@@ -155,9 +155,9 @@ func (w *watcher) resume() {
 // sendEvents sends at most one response, with the events of the log from index start, and advances
 // position. canSend must hold.
 func (w *watcher) sendEvents(start int) {
-	log := &w.topic.log
-	if start == len(log.events) {
-		w.position = log.through
+	log := &w.topic.Log
+	if start == len(log.Events) {
+		w.position = log.Through
 		return
 	}
 	if w.isFetchingCompaction {
@@ -166,24 +166,24 @@ func (w *watcher) sendEvents(start int) {
 	}
 	// The Kubernetes storage suite expects a watch that starts below the compaction revision to
 	// fail if it needs the value that an update at exactly that revision replaced.
-	if first, revision := log.events[start], log.getRevision(start); revision < w.compactRevision ||
+	if first, revision := log.Events[start], log.GetRevision(start); revision < w.compactRevision ||
 		(revision == w.compactRevision && w.position+1 < revision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
 		w.expire(w.compactRevision)
 		return
 	}
-	startOffset := log.offsets[start]
-	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
-	size := log.getOffset(end) - startOffset
+	startOffset := log.GetOffset(start)
+	end := log.FindIndexAtOffset(startOffset + w.getResponseLimit())
+	size := log.GetOffset(end) - startOffset
 	startPosition, hasWaited := w.position, w.memory.timer != nil
-	class, reserve, hasMemory := w.requestMemory(log.events[start:end], size)
+	class, reserve, hasMemory := w.requestMemory(log.Events[start:end], size)
 	if w.hasTurn = false; !hasMemory {
 		return
 	}
-	if w.position = log.through; end < len(log.events) {
-		w.position = log.getRevision(end - 1)
+	if w.position = log.Through; end < len(log.Events) {
+		w.position = log.GetRevision(end - 1)
 	}
 	w.pace.uncheckedBytes += size
-	events := w.filterEvents(log.events[start:end:end])
+	events := log.SelectEvents(start, end, w.SkipsPuts, w.SkipsDeletes)
 	if len(events) == 0 {
 		return
 	}
@@ -200,22 +200,6 @@ func (w *watcher) sendEvents(start int) {
 	if w.stream.chargeResponse(events, size, class, reserve) && hasWaited {
 		w.topic.resumeSharingWatchers(startPosition, reserve)
 	}
-}
-
-// filterEvents returns a new slice, so that an unread response retains only its own events. events must be one or
-// more whole, consecutive revisions of the topic's log.
-func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
-	var selected []*etcdwire.Event
-	switch {
-	case !w.SkipsPuts && !w.SkipsDeletes:
-		return slices.Clone(events)
-	case !w.SkipsPuts:
-		selected = w.topic.log.puts
-	case !w.SkipsDeletes:
-		selected = w.topic.log.deletes
-	}
-	first, last := events[0].Current.ModRevision, events[len(events)-1].Current.ModRevision
-	return slices.Clone(selected[countEventsThrough(selected, first-1):countEventsThrough(selected, last)])
 }
 
 // fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.

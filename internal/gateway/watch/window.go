@@ -87,14 +87,14 @@ func (w *watcher) getResponseLimit() int64 {
 
 // awaitTurn queues the watcher at the cost of its next response, so a quiet watch overtakes busy ones.
 func (w *watcher) awaitTurn() {
-	log, cost := &w.topic.log, w.topic.hub.loop.Tuning.Watches.TurnBytes
+	log, cost := &w.topic.Log, w.topic.hub.loop.Tuning.Watches.TurnBytes
 	switch {
 	case w.hasTurn:
 		cost = 1
-	case w.position < log.after || w.topic.isBehind():
+	case w.position < log.After || w.topic.isBehind():
 		cost *= historyCostFactor
 	default:
-		cost = min(cost, 1+log.getSizeAfter(w.position))
+		cost = min(cost, 1+log.GetSizeAfter(w.position))
 	}
 	w.state, w.blockedItem = stateBlocked, w.stream.window.blocked.Push(w, cost, w)
 }

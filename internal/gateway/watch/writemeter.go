@@ -43,7 +43,7 @@ type writeSample struct {
 // sampleWrites starts or finishes a sample.
 func (t *topic) sampleWrites(now time.Duration) {
 	switch sample := &t.sample; {
-	case !t.isSuspended || t.isDeferred:
+	case !t.isSuspended() || t.isDeferred():
 		sample.closeCounter()
 		*sample = writeSample{}
 	case sample.counter != nil && now-sample.startTime >= writeSampleDuration:
@@ -54,14 +54,14 @@ func (t *topic) sampleWrites(now time.Duration) {
 		sample.closeCounter()
 	case sample.isNeeded && (sample.startTime == 0 || now-sample.startTime >= writeSampleInterval):
 		sample.startTime = now
-		sample.counter = &topic{hub: t.hub, span: t.span, log: eventLog{after: cluster.MaxRevision, through: cluster.MaxRevision}}
-		sample.counter.attach()
+		sample.counter = &topic{hub: t.hub, span: t.span, Merger: t.hub.events.NewMerger(cluster.MaxRevision)}
+		sample.counter.attachSources()
 	}
 }
 
 func (s *writeSample) closeCounter() {
 	if s.counter != nil {
-		s.counter.close()
+		s.counter.releaseMemory()
 		s.counter = nil
 	}
 }
@@ -69,7 +69,7 @@ func (s *writeSample) closeCounter() {
 // countWrites assumes that the writes of a suspended topic continue at their last rate.
 func (t *topic) countWrites(now time.Duration) writeCount {
 	m := &t.writes
-	if t.isSuspended {
+	if t.isSuspended() {
 		m.byteCount = max(m.byteCount, m.intervalStart.byteCount+int64(m.rate*(now-m.intervalStart.time).Seconds()))
 	}
 	return writeCount{now, m.byteCount}

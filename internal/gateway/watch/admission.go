@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -20,64 +21,84 @@ const (
 	minSourceLimitBytes = 1 << 20
 )
 
+// admission decides which topics have sources. It bounds their memory, and never changes which events a watcher gets.
+type admission struct {
+	hub *Hub
+	// sources is charged with getExcessSourceBytes for each topic.
+	sources *flowcontrol.Budget
+}
+
+// admissionRecord is what admission knows of a topic.
+type admissionRecord struct {
+	// revision was the known revision when the topic was opened, or its last deferral ended.
+	revision domain.Revision
+	// hasStartedLive marks the topic that openStartTopic has exempted from deferral.
+	hasStartedLive bool
+	// waitStart is the topic's opening, or the last maintenance run at which the log had grown or awaitsShardOrClient was false.
+	waitStart revisionSample
+}
+
+func newAdmission(hub *Hub) *admission {
+	return &admission{hub: hub, sources: hub.buffers.NewChild(max(maxSourceRatio*hub.options.BufferBytes, minSourceLimitBytes), 1)}
+}
+
 func getExcessSourceBytes(sourceCount int) int64 {
 	return int64(max(sourceCount-includedSourceCount, 0)) * sourceBytes
 }
 
-func (h *Hub) exceedsSourceLimit(span keyspace.Span, limitBytes int64) bool {
-	return h.excessSourceBytes >= limitBytes && len(h.getRoutes(span)) > includedSourceCount
+func (a *admission) exceedsSourceLimit(span keyspace.Span, limitBytes int64) bool {
+	return a.sources.GetUsed() >= limitBytes && len(a.hub.getRoutes(span)) > includedSourceCount
 }
 
-func (h *Hub) lacksSourceMemory(span keyspace.Span) bool {
-	return h.exceedsSourceLimit(span, int64(deferredSourceRatio*float64(h.options.BufferBytes)))
+func (a *admission) lacksSourceMemory(span keyspace.Span) bool {
+	return a.exceedsSourceLimit(span, int64(deferredSourceRatio*float64(a.hub.options.BufferBytes)))
 }
 
-func (h *Hub) shouldRefuseSpan(span keyspace.Span) bool {
-	return len(h.topicsBySpan[span]) == 0 && h.exceedsSourceLimit(span, max(maxSourceRatio*h.options.BufferBytes, minSourceLimitBytes))
+func (a *admission) shouldRefuseSpan(span keyspace.Span) bool {
+	return len(a.hub.topicsBySpan[span]) == 0 && a.exceedsSourceLimit(span, a.sources.GetLimit())
 }
 
 // openStartTopic is openTopic for a new watch. One that needs no history before headerRevision is never deferred.
-func (h *Hub) openStartTopic(span keyspace.Span, position, headerRevision domain.Revision) *topic {
-	if position < headerRevision || !h.lacksSourceMemory(span) {
-		return h.openTopic(span, position)
+func (a *admission) openStartTopic(span keyspace.Span, position, headerRevision domain.Revision) *topic {
+	if position < headerRevision || !a.lacksSourceMemory(span) {
+		return a.hub.openTopic(span, position)
 	}
 	var selected *topic
-	for _, t := range h.topicsBySpan[span] {
+	for _, t := range a.hub.topicsBySpan[span] {
 		switch {
-		case t.log.after > position:
+		case t.Log.After > position:
 		case t.isCurrent():
 			return t
-		case t.hasStartedLive && t.isSuspended && !t.hasLiveWatcher():
-			t.deferSources()
-		case t.hasStartedLive:
+		case t.admission.hasStartedLive && t.isSuspended() && !t.hasLiveWatcher():
+			t.revokeAdmission()
+		case t.admission.hasStartedLive:
 			selected = t
 		}
 	}
 	if selected == nil {
-		selected = h.addTopic(span, headerRevision, false)
-		selected.hasStartedLive = true
+		selected = a.hub.addTopic(span, headerRevision, admitSources)
+		selected.admission.hasStartedLive = true
 	}
 	return selected
 }
 
-// deferSources releases the sources and keeps the log.
-func (t *topic) deferSources() {
-	t.releaseSources()
-	t.isDeferred, t.hasStartedLive = true, false
+// revokeAdmission releases the sources and keeps the log.
+func (t *topic) revokeAdmission() {
+	t.admission.hasStartedLive = false
+	t.changeState(deferSources)
 }
 
-func (t *topic) awaitsSources() bool { return t.isDeferred && t.hasLiveWatcher() }
+func (t *topic) awaitsSources() bool { return t.isDeferred() && t.hasLiveWatcher() }
 
 // isReplaying becomes false after a finite number of reads, even if the topic never catches up with the writes.
 func (t *topic) isReplaying() bool {
-	return !t.isDeferred && t.log.through < t.admissionRevision && !t.isCurrent()
+	return !t.isDeferred() && t.Log.Through < t.admission.revision && !t.isCurrent()
 }
 
 // shouldDeferGrowth reports whether the span has gained parts for which the topic gets no memory.
-func (t *topic) shouldDeferGrowth() bool {
-	h := t.hub
-	return len(h.topicsBySpan[t.span]) > 1 && (t.isReplaying() || !t.hasLiveWatcher()) &&
-		h.lacksSourceMemory(t.span) && len(h.getRoutes(t.span)) > len(t.sources)
+func (a *admission) shouldDeferGrowth(t *topic) bool {
+	return len(a.hub.topicsBySpan[t.span]) > 1 && (t.isReplaying() || !t.hasLiveWatcher()) &&
+		a.lacksSourceMemory(t.span) && len(a.hub.getRoutes(t.span)) > len(t.sources)
 }
 
 func (s *source) awaitsShard() bool {
@@ -85,20 +106,20 @@ func (s *source) awaitsShard() bool {
 }
 
 func (t *topic) awaitsShardOrClient() bool {
-	return !t.isDeferred && (!t.hasLiveWatcher() || slices.ContainsFunc(t.sources, (*source).awaitsShard))
+	return !t.isDeferred() && (!t.hasLiveWatcher() || slices.ContainsFunc(t.sources, (*source).awaitsShard))
 }
 
 // deferStalledTopics frees memory that other spans need. Of the topics of a span that have waited stalledTopicTimeout for a shard
 // or a client, it keeps the oldest that needs history and the oldest that needs none, which the watchers of the others share.
-func (h *Hub) deferStalledTopics(now time.Duration) {
+func (a *admission) deferStalledTopics(now time.Duration) {
 	var stalled []*topic
-	for _, t := range h.topics {
+	for _, t := range a.hub.topics {
 		switch {
-		case t.lastCurrentTime > 0 || t.hasStartedLive:
+		case t.lastCurrentTime > 0 || t.admission.hasStartedLive:
 			// Its watchers must not wait for a replay after the outage.
-		case t.log.through > t.waitStart.revision || !t.awaitsShardOrClient():
-			t.waitStart = revisionSample{now, t.log.through}
-		case now-t.waitStart.time >= stalledTopicTimeout && h.lacksSourceMemory(t.span):
+		case t.Log.Through > t.admission.waitStart.revision || !t.awaitsShardOrClient():
+			t.admission.waitStart = revisionSample{now, t.Log.Through}
+		case now-t.admission.waitStart.time >= stalledTopicTimeout && a.lacksSourceMemory(t.span):
 			stalled = append(stalled, t)
 		}
 	}
@@ -111,42 +132,42 @@ func (h *Hub) deferStalledTopics(now time.Duration) {
 	for _, t := range stalled {
 		key := groupKey{t.span, t.isReplaying()}
 		if hasKeptTopic[key] {
-			t.deferSources()
+			t.revokeAdmission()
 		}
 		hasKeptTopic[key] = true
 	}
 }
 
 // admitDeferredTopics starts at most one replay for each span.
-func (h *Hub) admitDeferredTopics() {
+func (a *admission) admitDeferredTopics() {
 	isVisited := map[keyspace.Span]bool{}
-	for _, t := range h.topics {
+	for _, t := range a.hub.topics {
 		if t.awaitsSources() && !isVisited[t.span] {
 			isVisited[t.span] = true
-			h.admitReplay(t.span)
+			a.admitReplay(t.span)
 		}
 	}
 }
 
 // admitReplay attaches the oldest deferred topic of span whose watchers can share no other. Without memory, that waits
 // only for the replays of span that run at full speed, and thus for no client, other span or shard outside span.
-func (h *Hub) admitReplay(span keyspace.Span) {
-	if h.lacksSourceMemory(span) {
-		deferBlockedTopics(h.topicsBySpan[span])
+func (a *admission) admitReplay(span keyspace.Span) {
+	if a.lacksSourceMemory(span) {
+		deferBlockedTopics(a.hub.topicsBySpan[span])
 	}
-	waiting := shareAttachedTopics(h.topicsBySpan[span])
-	if len(waiting) == 0 || (h.lacksSourceMemory(span) && slices.ContainsFunc(h.topicsBySpan[span], (*topic).isReplaying)) {
+	waiting := shareAttachedTopics(a.hub.topicsBySpan[span])
+	if len(waiting) == 0 || (a.lacksSourceMemory(span) && slices.ContainsFunc(a.hub.topicsBySpan[span], (*topic).isReplaying)) {
 		return
 	}
 	if positions := listCompactedPositions(waiting); len(positions) > 0 {
 		// Binary search: either the upper half shares this topic, or the lower half expires.
-		h.addTopic(span, positions[len(positions)/2], false)
+		a.hub.addTopic(span, positions[len(positions)/2], admitSources)
 	} else {
 		oldest := slices.MinFunc(waiting, compareLogEnds)
-		oldest.isDeferred, oldest.admissionRevision = false, h.revisions.GetKnownRevision()
-		oldest.attach()
+		oldest.admission.revision = a.hub.revisions.GetKnownRevision()
+		oldest.changeState(admitSources)
 	}
-	shareAttachedTopics(h.topicsBySpan[span])
+	shareAttachedTopics(a.hub.topicsBySpan[span])
 }
 
 // listCompactedPositions returns the ascending positions of the live watchers that may need a compacted event.
@@ -163,9 +184,9 @@ func listCompactedPositions(topics []*topic) (positions []domain.Revision) {
 }
 
 // expireDeferredWatchers ends the watchers of span that wait for the history above after, which a source could not read.
-func (h *Hub) expireDeferredWatchers(span keyspace.Span, after, compactRevision domain.Revision) {
-	for _, t := range h.topicsBySpan[span] {
-		if !t.isDeferred {
+func (a *admission) expireDeferredWatchers(span keyspace.Span, after, compactRevision domain.Revision) {
+	for _, t := range a.hub.topicsBySpan[span] {
+		if !t.isDeferred() {
 			continue
 		}
 		t.visitWatchers(func(w *watcher) {
@@ -183,7 +204,7 @@ func deferBlockedTopics(siblings []*topic) {
 		if !hasCurrentTopic && t.isCurrent() {
 			hasCurrentTopic = true
 		} else if !t.hasLiveWatcher() {
-			t.deferSources()
+			t.revokeAdmission()
 		}
 	}
 }
@@ -194,14 +215,14 @@ func shareAttachedTopics(siblings []*topic) (waiting []*topic) {
 	attached := listAttachedTopics(siblings)
 	attached = attached[max(len(attached)-maxSearchedTopics, 0):]
 	for _, t := range siblings {
-		if !t.isDeferred {
+		if !t.isDeferred() {
 			continue
 		}
 		t.visitWatchers(func(w *watcher) {
 			if w.state != stateLive {
 				return
 			}
-			if to := selectTopic(attached, func(to *topic) bool { return to.log.after <= w.getPosition() }); to != nil {
+			if to := selectTopic(attached, func(to *topic) bool { return to.Log.After <= w.getPosition() }); to != nil {
 				w.moveTo(to)
 			}
 		})
