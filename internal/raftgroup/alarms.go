@@ -49,9 +49,9 @@ func (l *alarmList) resolveAlarms(shard domain.ShardID, kinds ...cluster.AlarmKi
 }
 
 // ListAlarms returns the node's active and recently resolved alarms, oldest first.
-func (h *Host) ListAlarms() (alarms []cluster.Alarm) {
-	for _, entry := range h.alarms.entries {
-		if !entry.IsResolved || h.loop.GetTime()-entry.resolutionTime < resolvedAlarmLifetime {
+func (l *alarmList) ListAlarms() (alarms []cluster.Alarm) {
+	for _, entry := range l.entries {
+		if !entry.IsResolved || l.loop.GetTime()-entry.resolutionTime < resolvedAlarmLifetime {
 			alarms = append(alarms, entry.Alarm)
 		}
 	}

@@ -8,20 +8,18 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // entryApplier applies the committed entries of one replica in the background, one batch at a time.
 type entryApplier struct {
-	loop      *eventloop.Loop
-	core      *raftCore
-	log       *wal.Log
-	databases *databaseSet
-	budget    *applyBudget
-	group     interface {
+	loop   *eventloop.Loop
+	core   *raftCore
+	log    *wal.Log
+	store  *diskStore
+	budget *applyBudget
+	group  interface {
 		GetMachine() Machine
 		finishEntry(appliedEntry)
 		updateLeadership()
@@ -39,14 +37,6 @@ type entryApplier struct {
 	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
 	applyTime, applyDuration time.Duration
 	onProgress               func()
-}
-
-// appliedEntry carries the outcome of one entry from the background to the loop.
-type appliedEntry struct {
-	entry  *raftpb.Entry
-	state  appliedState
-	change raftpb.ConfChangeI
-	result any
 }
 
 const stalledApplyAge = 2 * time.Second
@@ -69,7 +59,7 @@ func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Ent
 	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != a.core.applied.Index+1 {
 		var err error
 		entries, err = a.readEntries(a.core.applied.Index+1, a.applicableIndex+1, uint64(a.loop.Tuning.Replication.BatchBytes))
-		if a.databases.checkDatabase(a.core.database, err) != nil {
+		if a.store.checkDatabase(a.core.database, err) != nil {
 			return nil, 0
 		}
 	}
@@ -93,7 +83,7 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.core.database.comparison.index
 	recordCommit := a.prepareCommitRecord(entries)
 	memory, isUnawaited := &ResultMemory{budget: a.budget}, !a.core.isLeader
-	a.databases.useDatabase(d, func() error {
+	a.store.useDatabase(d, func() error {
 		if err := recordCommit(); err != nil {
 			return err
 		}
@@ -153,29 +143,6 @@ func (a *entryApplier) prepareCommitRecord(entries []*raftpb.Entry) func() error
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
 func (g *Group) GetApplyDuration() time.Duration { return g.applier.applyDuration }
 
-// applyEntry passes input to machine, with the position and the data of entry.
-func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftpb.Entry, input Entry) (outcome appliedEntry, err error) {
-	outcome = appliedEntry{entry: entry, state: state}
-	batch := db.NewBatch()
-	outcome.state.recordTerm(batch, entry)
-	outcome.state.Index, outcome.state.Term = entry.GetIndex(), entry.GetTerm()
-	outcome.change, err = decodeChange(entry)
-	if err != nil {
-		return outcome, err
-	}
-	if outcome.change != nil {
-		outcome.state.applyChange(outcome.change.AsV2())
-	}
-	batch.Set(appliedKey, codec.Append(nil, &outcome.state))
-	if outcome.change != nil || len(entry.Data) == 0 {
-		err = batch.Commit()
-	} else {
-		input.Index, input.Term, input.Data = entry.GetIndex(), entry.GetTerm(), entry.Data
-		outcome.result, err = machine.Apply(batch, input)
-	}
-	return outcome, errors.Join(err, batch.Close())
-}
-
 func (g *Group) finishEntry(outcome appliedEntry) {
 	entry := outcome.entry
 	g.applied = outcome.state
@@ -184,7 +151,7 @@ func (g *Group) finishEntry(outcome appliedEntry) {
 		// Without a durable commit index, a restart could return to a configuration whose
 		// removed member no longer exists. A replay during the disk check has one already.
 		if g.host.isVerified {
-			g.host.writer.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
+			g.store.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
 		}
 		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
 	} else if len(entry.Data) > 0 {

@@ -160,7 +160,7 @@ func TestCoordinatorWithoutAViewAttestsNoCommitOfAShard(t *testing.T) {
 	crashNodes(followers[0], witnesses[2])
 	c.commitEntry(leader, []byte("first"))
 	witnesses[0].Run(func() { witnesses[0].host.Reconcile(&cluster.State{Version: 1}) })
-	witnesses[1].host.manifest.CatalogVersion = 1
+	witnesses[1].host.store.setCatalogVersion(1)
 	index := c.proposeEntry(leader, []byte("second"))
 	c.requireNoCommit(leader, index)
 	witnesses[1].Run(func() { witnesses[1].host.Reconcile(&cluster.State{Version: 1}) })

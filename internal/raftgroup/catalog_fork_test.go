@@ -84,8 +84,8 @@ func TestReplicaOfARemovedShardIsKeptUnlessItIsDrained(t *testing.T) {
 		node, _ := c.waitForLeader(c.nodes)
 		c.commitEntry(node, []byte("acknowledged"))
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
-		names, err := node.host.files.listNames(testDirectory, "removed-shard-")
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
+		names, err := node.host.store.files.listNames(testDirectory, "removed-shard-")
 		require.NoError(t, err)
 		require.Equal(t, hasSpans, len(names) == 1)
 	}
@@ -95,7 +95,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	c := startCluster(t, 1, Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("acknowledged"))
-	directory := node.host.files.getStorePath(node.getGroup().database.record.getDirectoryName())
+	directory := node.host.store.files.getStorePath(node.getGroup().database.record.getDirectoryName())
 	node.Crash()
 	disk := node.copyDisk()
 	names, err := disk.List(directory)
@@ -107,7 +107,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	}
 	require.NoError(t, c.restartNode(node, disk))
 	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-	c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+	c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
 	entries, err := disk.Stat(disk.PathJoin(testDirectory, fmt.Sprintf(undrainedNameFormat, testShard, uint64(c.founders[0])), forkLogName))
 	require.NoError(t, err)
 	require.NotZero(t, entries.Size())
@@ -143,7 +143,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	c.commitEntry(leader, []byte("release"))
 	for _, node := range append([]*testNode{lagging}, peers...) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
 		hasSpans = !removal.isPeerDrained
 	}
 	if removal.isRestarted {
@@ -152,7 +152,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	}
 	c.Filter = nil
 	c.RunFor(testTimeout)
-	names, err := lagging.host.files.listNames(testDirectory, undrainedPrefix)
+	names, err := lagging.host.store.files.listNames(testDirectory, undrainedPrefix)
 	require.NoError(t, err)
 	if len(names) > 0 {
 		return fmt.Errorf("node %d has kept %v", lagging.id, names)

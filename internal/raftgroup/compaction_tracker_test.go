@@ -48,7 +48,7 @@ func (n *testNode) finishBackgroundWork() {
 	if n.host == nil {
 		return
 	}
-	n.host.databases.buffers.WaitForFlushes()
+	n.host.store.buffers.WaitForFlushes()
 	if !n.compactions.hasFlushed.Swap(false) || n.compactions.threshold == 0 || n.IsDown() || n.getGroup() == nil {
 		return
 	}

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -32,9 +31,6 @@ const (
 	// A disk that is low on space reads lowSpaceSpeedFactor times as fast, so that the view retains less. It gives
 	// the view up once it has lost 1/lowSpaceLossDivisor of its free space.
 	lowSpaceSpeedFactor, lowSpaceLossDivisor = 8, 4
-	// termKeyPrefix starts the keys of the term history. A checksum omits them, because a replica
-	// has none for the terms that it applied in release 0.2.
-	termKeyPrefix = "\x00term"
 )
 
 // errDiverged marks the damage of a database that is readable but wrong.
@@ -60,8 +56,7 @@ type comparer struct {
 	peers             *peerSet
 	outbox            *outbox
 	scrubber          *scrubber
-	databases         *databaseSet
-	alarms            *alarmList
+	store             *diskStore
 	isApplying        func() bool
 	stopDamagedGroups func()
 	// repeatTime is the earliest time of the next request of repeatComparison.
@@ -106,7 +101,9 @@ func (r *comparer) repeatComparison(leader domain.ReplicaID) {
 	}
 }
 
-func (r *comparer) isDisputed() bool { return r.alarms.isActive(r.core.Shard, cluster.AlarmNoMajority) }
+func (r *comparer) isDisputed() bool {
+	return r.store.alarms.isActive(r.core.Shard, cluster.AlarmNoMajority)
+}
 
 func (i *inbox) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
 	reply := &checksumReply{}
@@ -145,8 +142,8 @@ func (r *comparer) compareView(view *stateView, index uint64) {
 		view.close()
 		return
 	}
-	d.useCount++
-	c.isRunning, c.lineage = true, r.core.getLineage(d)
+	d.acquireReference()
+	c.isRunning, c.lineage = true, d.getLineage(&r.core.applied)
 	r.loop.StartTask(func(task *eventloop.Task) {
 		c.checksum = r.scrubber.computeChecksum(task, d, view)
 		view.close()
@@ -163,11 +160,11 @@ func (r *comparer) compareView(view *stateView, index uint64) {
 func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
 	hash := sha256.New()
 	var cursor, lengths []byte
-	for initialBytes := s.host.GetDiskUsage().FreeBytes; ; {
-		byteCount, usage := 0, s.host.GetDiskUsage()
-		if usage.IsLowOnSpace() && usage.FreeBytes < initialBytes-initialBytes/lowSpaceLossDivisor || !s.databases.awaitDatabase(task, d, func() (err error) {
+	for initialBytes := s.store.space.getUsage().FreeBytes; ; {
+		byteCount, usage := 0, s.store.space.getUsage()
+		if usage.IsLowOnSpace() && usage.FreeBytes < initialBytes-initialBytes/lowSpaceLossDivisor || !s.store.awaitDatabase(task, d, func() (err error) {
 			cursor, err = view.visitRecords(cursor, checksumStepBytes, func(key, value []byte) error {
-				if bytes.HasPrefix(key, []byte(termKeyPrefix)) {
+				if isTermHistoryKey(key) {
 					return nil
 				}
 				lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(value)))
@@ -229,19 +226,19 @@ func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCo
 	case resultInconclusive:
 	case resultConfirmed:
 		r.scrubber.statistics.ComparisonCount++
-		if r.isDisputed() && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.setDisputeFile(d.record, false) }) {
-			r.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
+		if r.isDisputed() && r.store.awaitDatabase(task, d, func() error { return r.store.files.setDisputeFile(d.record, false) }) {
+			r.store.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
 		}
-		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.writeLineage(d.record, own) }) {
+		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && r.store.awaitDatabase(task, d, func() error { return r.store.files.writeLineage(d.record, own) }) {
 			d.lineage = own
 		}
 	case resultDiverged:
 		d.recordDamage(fmt.Errorf("%w: %s", errDiverged, description))
 		r.stopDamagedGroups()
 	case resultDisputed:
-		r.alarms.raiseDisputeAlarm(d.record, description)
-		r.databases.awaitDatabase(task, d, func() error {
-			return errors.Join(r.databases.files.setDisputeFile(d.record, true), r.databases.files.checkpointDisputedDatabase(d))
+		r.store.alarms.raiseDisputeAlarm(d.record, description)
+		r.store.awaitDatabase(task, d, func() error {
+			return errors.Join(r.store.files.setDisputeFile(d.record, true), r.store.files.checkpointDisputedDatabase(d))
 		})
 	}
 }

@@ -132,7 +132,7 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	for _, name := range names {
 		options := mvcc.NewPebbleOptions(nil)
 		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
-		db, err := pebble.Open(victim.host.files.getStorePath(name), options)
+		db, err := pebble.Open(victim.host.store.files.getStorePath(name), options)
 		require.NoError(t, err)
 		value, closer, err := db.Get([]byte(alteredKey))
 		require.NoError(t, err)
@@ -196,7 +196,7 @@ func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
 		return !isComparison
 	}
 	disk := copied.copyDisk()
-	require.NoError(t, disk.RemoveAll(copied.host.files.getStorePath(copied.getGroup().database.record.getDirectoryName())))
+	require.NoError(t, disk.RemoveAll(copied.host.store.files.getStorePath(copied.getGroup().database.record.getDirectoryName())))
 	for range 2 {
 		require.NoError(t, c.restartNode(copied, disk))
 		c.waitUntilApplied(copied, leader.getGroup().GetAppliedIndex())

@@ -60,7 +60,7 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				runScript(`cp -a data copy`)
 				isClosed := false
 				node.Run(func() {
-					host.writer.advanceSequence()
+					host.store.advanceSequence()
 					host.Close(func() { isClosed = true })
 				})
 				require.True(t, simulated.RunUntil(testTimeout, func() bool { return isClosed }))

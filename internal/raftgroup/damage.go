@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -91,4 +93,78 @@ func (fs *databaseFS) ConvertFileError(path string, err error) error {
 		fs.database.recordDamage(err)
 	}
 	return err
+}
+
+// A read error stops its replica like any other damage, but it may be transient, and may then have stopped
+// every replica of the group. A rebuild therefore returns to the old database if the failed read succeeds again.
+
+// readError is a failed read of a file or a directory of one database. It wraps errDamaged.
+type readError struct {
+	path  string
+	cause error
+}
+
+func (e *readError) Error() string { return fmt.Sprintf("cannot read %q: %v", e.path, e.cause) }
+
+func (e *readError) Unwrap() []error { return []error{errDamaged, e.cause} }
+
+// isMediaError reports whether the device or the file system has failed to return stored data.
+func isMediaError(err error) bool {
+	return slices.ContainsFunc(mediaErrors, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
+}
+
+// classifyReadError marks err, from a read of path or of a file below it, as damage. The exception is a
+// system error that says nothing about the data, such as a lack of file descriptors.
+func classifyReadError(path string, err error) error {
+	switch {
+	case errors.Is(err, errDamaged):
+		return err
+	case isMediaError(err):
+		if failed, ok := errors.AsType[*os.PathError](err); ok {
+			path = failed.Path
+		}
+		return &readError{path, err}
+	case isSystemError(err):
+		return err
+	}
+	return fmt.Errorf("%w in %q: %w", errDamaged, path, err)
+}
+
+// checkRead returns err, the result of a read of path, and records it as damage if it is a media error.
+func (d *database) checkRead(path string, err error) error {
+	if err != nil && isMediaError(err) {
+		err = classifyReadError(path, err)
+		d.recordDamage(err)
+	}
+	return err
+}
+
+// guardedFile is a file that Pebble reads. Its errors count as damage even if Pebble or its caller drops them.
+type guardedFile struct {
+	vfs.File
+	database *database
+	path     string
+}
+
+// Read implements vfs.File.
+func (f *guardedFile) Read(buffer []byte) (int, error) {
+	count, err := f.File.Read(buffer)
+	return count, f.database.checkRead(f.path, err)
+}
+
+// ReadAt implements vfs.File.
+func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.database.checkRead(f.path, err)
+}
+
+// Stat implements vfs.File.
+func (f *guardedFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.database.checkRead(f.path, err)
+}
+
+func isSystemError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT
 }

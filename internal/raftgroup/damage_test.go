@@ -58,15 +58,15 @@ func (c *testCluster) commitValues(leader *testNode, count int) {
 
 // findFile returns the last path that matches pattern in a directory of the store.
 func (n *testNode) findFile(t *testing.T, directoryName, pattern string) string {
-	names, err := n.host.files.listNames(n.host.files.getStorePath(directoryName), "")
+	names, err := n.host.store.files.listNames(n.host.store.files.getStorePath(directoryName), "")
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
 	require.NotEmpty(t, names, "files that match %q", pattern)
-	return path.Join(n.host.files.getStorePath(directoryName), names[len(names)-1])
+	return path.Join(n.host.store.files.getStorePath(directoryName), names[len(names)-1])
 }
 
 func (n *testNode) findDatabaseFile(t *testing.T, pattern string) string {
-	return n.findFile(t, n.host.manifest.findReplica(testShard).getDirectoryName(), pattern)
+	return n.findFile(t, n.host.store.findReplica(testShard).getDirectoryName(), pattern)
 }
 
 func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
@@ -161,7 +161,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&scrubbedFile{FileVerifier: node.getGroup().database.db.NewFileVerifier(node.host.files.fs, filePath), path: filePath}).verifyNextBlocks()
+				err := (&scrubbedFile{FileVerifier: node.getGroup().database.db.NewFileVerifier(node.host.store.files.fs, filePath), path: filePath}).verifyNextBlocks()
 				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}
@@ -361,7 +361,7 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.log.GetSize(), int64((laggingLogFactor+3)*maxLogBytes))
+				require.Less(t, victim.host.store.getLog().GetSize(), int64((laggingLogFactor+3)*maxLogBytes))
 			}
 			if isDamaged {
 				victim.findFile(t, logName, wal.ArchivePrefix+"*")

@@ -16,7 +16,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // The keys that this package keeps in a replica's database.
@@ -24,41 +23,6 @@ var (
 	appliedKey = []byte("\x00applied")
 	seedKey    = []byte("\x00seed")
 )
-
-// appliedState is stored atomically with the effects of each entry. Pebble's own log is disabled,
-// so after a crash the database is at some earlier entry and the Raft log supplies the rest.
-type appliedState struct {
-	Index    uint64
-	Term     uint64
-	Voters   []domain.ReplicaID
-	Learners []domain.ReplicaID
-	// ConfigurationVersion is the catalog version that requested the last membership change.
-	ConfigurationVersion uint64
-	// Predecessor and Successor are zero except in a joint configuration. Both are then in Voters,
-	// and a quorum needs a majority without the one and a majority without the other.
-	Predecessor, Successor domain.ReplicaID
-	// lacksTermChecksum is true while the database has no checksum record of Term. It is not encoded.
-	lacksTermChecksum bool
-}
-
-// Code implements codec.Coder.
-func (m *appliedState) Code(c *codec.Codec) {
-	codec.CodeInt(c, &m.Index)
-	codec.CodeInt(c, &m.Term)
-	codec.CodeList(c, &m.Voters, (*domain.ReplicaID).Code)
-	codec.CodeList(c, &m.Learners, (*domain.ReplicaID).Code)
-	codec.CodeInt(c, &m.ConfigurationVersion)
-	if c.RequireVersion(codec.Version3, m.Predecessor != 0) {
-		codec.CodeInt(c, &m.Predecessor)
-		codec.CodeInt(c, &m.Successor)
-	}
-}
-
-func (m *appliedState) listMembers() []domain.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
-
-func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: m.buildConfiguration()}}
-}
 
 // database is the Pebble database of a replica.
 type database struct {
@@ -87,25 +51,6 @@ type database struct {
 	onUnused func()
 }
 
-// databaseSet opens, guards and closes the databases of a node.
-type databaseSet struct {
-	loop    *eventloop.Loop
-	options *Options
-	files   storeFiles
-	buffers *engine.Pool
-	// mark is the disk's own.
-	mark *witness.DurableLSN
-	host interface {
-		getLog() *wal.Log
-		stopDamagedGroups()
-		reportError(err error)
-	}
-	// retiring holds the databases that are retired but not yet closed.
-	retiring []*database
-	// backgroundError is set by Pebble's goroutines and handled on the next tick.
-	backgroundError atomic.Pointer[error]
-}
-
 // retention says what happens to the files of a retired database.
 type retention struct {
 	shouldFlush  bool
@@ -120,7 +65,7 @@ const (
 	modeReadWrite
 )
 
-func (s *databaseSet) newPebbleOptions(d *database, mode openMode) *engine.Options {
+func (s *diskStore) newPebbleOptions(d *database, mode openMode) *engine.Options {
 	options := s.options.NewPebbleOptions(d.record.Shard)
 	guard := &databaseFS{FS: cmp.Or(options.FS, s.files.fs), database: d, backgroundError: &s.backgroundError}
 	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
@@ -129,7 +74,7 @@ func (s *databaseSet) newPebbleOptions(d *database, mode openMode) *engine.Optio
 	return options
 }
 
-func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
+func (s *diskStore) openPebble(d *database, mode openMode) (err error) {
 	path := s.files.getStorePath(d.record.getDirectoryName())
 	if mode == modeCreate {
 		if err := errors.Join(s.files.fs.RemoveAll(path), s.files.fs.MkdirAll(path, 0o700), s.files.syncDirectory(s.files.getStorePath(""))); err != nil {
@@ -150,7 +95,7 @@ func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
 
 // inspectDatabase loads the state of d and changes no file. Pebble takes a damaged record of its
 // manifest for the end, and a writable open would delete the tables that the later records added.
-func (s *databaseSet) inspectDatabase(d *database) error {
+func (s *diskStore) inspectDatabase(d *database) error {
 	if err := s.openPebble(d, modeReadOnly); err != nil {
 		return err
 	}
@@ -167,7 +112,7 @@ func (s *databaseSet) inspectDatabase(d *database) error {
 	if d.db, err = nil, errors.Join(err, d.db.Close()); err != nil {
 		return err
 	}
-	base, lastIndex := s.host.getLog().GetBounds(d.record.ID)
+	base, lastIndex := s.log.GetBounds(d.record.ID)
 	if d.flushed.Index > lastIndex {
 		return fmt.Errorf("%w: shard %d is at index %d, but its log ends at %d", errLogRolledBack, d.record.Shard, d.flushed.Index, lastIndex)
 	} else if d.flushed.Index < base.Index {
@@ -176,13 +121,13 @@ func (s *databaseSet) inspectDatabase(d *database) error {
 	return nil
 }
 
-func (s *databaseSet) openDatabase(record replicaRecord) (*database, error) {
+func (s *diskStore) openDatabase(record replicaRecord) (*database, error) {
 	opened := &database{record: record}
 	return opened, s.loadDatabase(opened)
 }
 
 // loadDatabase opens the existing files of d.
-func (s *databaseSet) loadDatabase(d *database) error {
+func (s *diskStore) loadDatabase(d *database) error {
 	err := s.inspectDatabase(d)
 	if err == nil {
 		err = s.openPebble(d, modeReadWrite)
@@ -190,7 +135,7 @@ func (s *databaseSet) loadDatabase(d *database) error {
 	if err == nil {
 		// Releases 0.1 and 0.2 store different bytes for one entry, and no record tells which of them has applied it.
 		// So a follower that lacks such an entry must get a snapshot.
-		s.host.getLog().Truncate(d.record.ID, d.lastLegacyIndex)
+		s.log.Truncate(d.record.ID, d.lastLegacyIndex)
 	}
 	if err == nil || errors.Is(err, errLogRolledBack) {
 		return err
@@ -199,14 +144,14 @@ func (s *databaseSet) loadDatabase(d *database) error {
 	return classifyReadError(s.files.getStorePath(d.record.getDirectoryName()), cmp.Or(d.getDamage(), err))
 }
 
-func (s *databaseSet) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
+func (s *diskStore) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
 	created := &database{record: record}
 	if err := s.openPebble(created, modeCreate); err != nil {
 		return nil, err
 	}
 	created.flushed, created.seed = applied, seed
 	db := created.db
-	if err := errors.Join(db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, seed), db.Flush()); err != nil {
+	if err := errors.Join(created.setInitialState(applied, seed), db.Flush()); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return created, nil
@@ -254,7 +199,7 @@ func (d *database) release() {
 
 // useDatabase runs work in the background and keeps d open meanwhile. done receives the result of
 // checkDatabase.
-func (s *databaseSet) useDatabase(d *database, work func() error, done func(error)) {
+func (s *diskStore) useDatabase(d *database, work func() error, done func(error)) {
 	var err error
 	d.useCount++
 	s.loop.RunInBackground(func() { err = work() }, func() {
@@ -265,28 +210,28 @@ func (s *databaseSet) useDatabase(d *database, work func() error, done func(erro
 
 // checkDatabase takes the result of work on d, and returns nil if that work is valid. Otherwise
 // damage has stopped the replica that uses d, or any other error has halted the node.
-func (s *databaseSet) checkDatabase(d *database, err error) error {
+func (s *diskStore) checkDatabase(d *database, err error) error {
 	if err != nil && isDamage(err) {
 		d.recordDamage(err)
 	}
 	if damage := d.getDamage(); damage != nil {
-		s.host.stopDamagedGroups()
+		s.failures.stopDamagedGroups()
 		return damage
 	}
 	// The log of a retired database may have been deleted during the work.
 	if isLogObsolete := d.isRetired() && errors.Is(err, errLogRolledBack); err != nil && !isLogObsolete {
-		s.host.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
+		s.failures.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
 	}
 	return err
 }
 
 // awaitDatabase is useDatabase for a task. It reports whether work ran and succeeded.
-func (s *databaseSet) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
+func (s *diskStore) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
 	return !d.isRetired() && eventloop.Await(task, func(resolve func(error)) { s.useDatabase(d, work, resolve) }) == nil
 }
 
 // retireDatabase closes d once nothing uses it. No new use may start.
-func (s *databaseSet) retireDatabase(d *database, policy retention) {
+func (s *diskStore) retireDatabase(d *database, policy retention) {
 	s.retiring = append(s.retiring, d)
 	d.onUnused = func() {
 		var err error
@@ -312,7 +257,7 @@ func (s *databaseSet) retireDatabase(d *database, policy retention) {
 }
 
 // waitForRetiredDatabases returns once no retired database of the replica id is open or being deleted.
-func (s *databaseSet) waitForRetiredDatabases(task *eventloop.Task, id domain.ReplicaID) {
+func (s *diskStore) waitForRetiredDatabases(task *eventloop.Task, id domain.ReplicaID) {
 	for slices.ContainsFunc(s.retiring, func(d *database) bool { return d.record.ID == id }) {
 		task.Sleep(time.Millisecond)
 	}
@@ -327,3 +272,45 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
+
+func (d *database) buildFirstUpdate() wal.Update {
+	return wal.Update{
+		Replica:   d.record.ID,
+		Reset:     &wal.Position{Index: d.flushed.Index, Term: d.flushed.Term},
+		HardState: &raftpb.HardState{Term: new(d.flushed.Term), Commit: new(d.flushed.Index)},
+	}
+}
+
+// removeDatabases deletes the directories of the stopped replica id that are not in keep.
+func (s *diskStore) removeDatabases(task *eventloop.Task, id domain.ReplicaID, keep ...string) (err error) {
+	s.waitForRetiredDatabases(task, id)
+	task.RunInBackground(func() { err = s.files.removeDirectories(s.files.getStorePath(""), getDirectoryPrefix(id), keep) })
+	return err
+}
+
+// deleteOutdatedDatabase renames the directory first, so that a crash leaves the manifest's database whole or missing.
+func (s *diskStore) deleteOutdatedDatabase(task *eventloop.Task, record replicaRecord) {
+	s.waitForRetiredDatabases(task, record.ID)
+	files, placeholder := s.files, &database{record: record}
+	defer s.retireDatabase(placeholder, retention{}) // A deletion of the replica waits for it.
+	s.awaitDatabase(task, placeholder, func() error {
+		path := files.getStorePath(getDirectoryPrefix(record.ID) + "outdated")
+		if err := errors.Join(files.fs.Rename(files.getStorePath(record.getDirectoryName()), path), files.syncDirectory(files.getStorePath(""))); err != nil {
+			return err
+		}
+		return errors.Join(files.fs.RemoveAll(path), files.syncDirectory(files.getStorePath("")))
+	})
+}
+
+// removeUnusedDatabases deletes the directories of all replicas that are not in keep. It runs in the background.
+func (s *diskStore) removeUnusedDatabases(keep []string) error {
+	return s.files.removeDirectories(s.files.getStorePath(""), replicaPrefix, keep)
+}
+
+// setInitialState stores applied and seed as the state with which a group is founded.
+func (d *database) setInitialState(applied appliedState, seed []byte) error {
+	return errors.Join(d.db.Set(appliedKey, codec.Append(nil, &applied)), d.db.Set(seedKey, seed))
+}
+
+// acquireReference keeps d open until the matching release.
+func (d *database) acquireReference() { d.useCount++ }

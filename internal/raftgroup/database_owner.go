@@ -17,12 +17,12 @@ import (
 const ownerPrefix = "owner-"
 
 // getOwnerFileName may run in the background: the disk's ID changes only while no database is in use.
-func (s *databaseSet) getOwnerFileName(record replicaRecord) string {
+func (s *diskStore) getOwnerFileName(record replicaRecord) string {
 	return fmt.Sprintf("%s%x-%x", ownerPrefix, uint64(s.mark.Disk), uint64(record.ID))
 }
 
 // checkOwnerFile accepts a database that has none.
-func (s *databaseSet) checkOwnerFile(record replicaRecord) error {
+func (s *diskStore) checkOwnerFile(record replicaRecord) error {
 	names, err := s.files.listNames(s.files.getStorePath(record.getDirectoryName()), ownerPrefix)
 	for _, name := range names {
 		if expected := s.getOwnerFileName(record); name != expected {
@@ -42,7 +42,7 @@ func (d *database) checkMembers() error {
 	return nil
 }
 
-func (s *databaseSet) writeOwnerFile(record replicaRecord) error {
+func (s *diskStore) writeOwnerFile(record replicaRecord) error {
 	fs, directory := s.files.fs, s.files.getStorePath(record.getDirectoryName())
 	file, err := fs.Create(fs.PathJoin(directory, s.getOwnerFileName(record)), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -19,17 +19,17 @@ func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 			victim := followers[0]
-			record := *victim.host.manifest.findReplica(testShard)
+			record := *victim.host.store.findReplica(testShard)
 			other := replicaRecord{Shard: testShard, ID: record.ID, Generation: 9}
 			changeOwner(victim.host, &other)
 			// Its applied index fits the victim's log, but it has none of the values.
-			misplaced, err := victim.host.databases.createDatabase(other, victim.getGroup().applied, nil)
+			misplaced, err := victim.host.store.createDatabase(other, victim.getGroup().applied, nil)
 			require.NoError(t, err)
 			require.NoError(t, misplaced.db.Close())
 
-			disk, path := victim.copyDisk(), victim.host.files.getStorePath(record.getDirectoryName())
+			disk, path := victim.copyDisk(), victim.host.store.files.getStorePath(record.getDirectoryName())
 			require.NoError(t, disk.RemoveAll(path))
-			_, err = vfs.Clone(disk, disk, victim.host.files.getStorePath(other.getDirectoryName()), path)
+			_, err = vfs.Clone(disk, disk, victim.host.store.files.getStorePath(other.getDirectoryName()), path)
 			require.NoError(t, err)
 			require.NoError(t, c.restartNode(victim, disk))
 			c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
@@ -51,18 +51,18 @@ func TestDatabaseWithoutOwnerFileGetsOne(t *testing.T) {
 func TestMisplacedDatabaseWithoutOwnerFileIsRebuilt(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	victim := followers[0]
-	record, applied := *victim.host.manifest.findReplica(testShard), victim.getGroup().applied
+	record, applied := *victim.host.store.findReplica(testShard), victim.getGroup().applied
 	other := replicaRecord{Shard: testShard + 1, ID: domain.NewReplicaID(9, victim.host.loop.ID)}
 	applied.Voters = []domain.ReplicaID{other.ID}
-	misplaced, err := victim.host.databases.createDatabase(other, applied, nil)
+	misplaced, err := victim.host.store.createDatabase(other, applied, nil)
 	require.NoError(t, err)
 	require.NoError(t, misplaced.db.Close())
 
-	disk, path := victim.copyDisk(), victim.host.files.getStorePath(record.getDirectoryName())
+	disk, path := victim.copyDisk(), victim.host.store.files.getStorePath(record.getDirectoryName())
 	require.NoError(t, disk.RemoveAll(path))
-	_, err = vfs.Clone(disk, disk, victim.host.files.getStorePath(other.getDirectoryName()), path)
+	_, err = vfs.Clone(disk, disk, victim.host.store.files.getStorePath(other.getDirectoryName()), path)
 	require.NoError(t, err)
-	require.NoError(t, world.RemoveFile(disk, disk.PathJoin(path, victim.host.databases.getOwnerFileName(other))))
+	require.NoError(t, world.RemoveFile(disk, disk.PathJoin(path, victim.host.store.getOwnerFileName(other))))
 	require.NoError(t, c.restartNode(victim, disk))
 	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
 }

@@ -25,8 +25,8 @@ const (
 func (h *Host) startWitness() {
 	h.markReporter = &markReporter{host: h}
 	h.witness.registerHandlers(witnessEnvironment{
-		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
-		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping, advanceSequence: h.writer.advanceSequence,
+		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.store.addValue, awaitWrite: h.store.addCallback,
+		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping, advanceSequence: h.store.advanceSequence,
 		lacksCatalogReplica: h.lacksCatalogReplica, selector: &h.witnessSelector, mayLackRecoveries: h.mayLackRecoveries,
 		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportRollback,
 	})
@@ -46,12 +46,12 @@ func (h *Host) startWitness() {
 }
 
 func (h *Host) isClusterFounded() bool {
-	return h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0
+	return h.loop.GetClusterID() != 0 || h.store.getCatalogVersion() != 0
 }
 
 // lacksCatalogReplica is false until the cluster has been founded.
 func (h *Host) lacksCatalogReplica() bool {
-	return h.isClusterFounded() && h.manifest.findReplica(domain.CatalogShard) == nil
+	return h.isClusterFounded() && h.store.findReplica(domain.CatalogShard) == nil
 }
 
 // mayLackRecoveries reports whether the node is a coordinator that has no view yet, or still replays its catalog replica.
@@ -83,17 +83,17 @@ func (c diskCheck) checkDisk(task *eventloop.Task) {
 	if h.isStopping() {
 		return
 	}
-	if err := h.copyDetector.markAsOriginal(task, h.witness.own.Sequence); err != nil {
+	if err := h.store.copyDetector.markAsOriginal(task, h.witness.own.Sequence); err != nil {
 		h.reportError(err)
 		return
 	}
-	h.writer.bootRecord = h.options.BootRecord
+	h.store.bootRecord = h.options.BootRecord
 	// One write replaces the evidence against the disk with the record of its consequences.
 	h.suspicion.storeRecord()
 	h.storeStartHistory()
-	h.writer.addValue(wal.LostTailKey, nil)
-	h.writer.advanceSequence()
-	task.Wait(h.writer.addCallback)
+	h.store.addValue(wal.LostTailKey, nil)
+	h.store.advanceSequence()
+	task.Wait(h.store.addCallback)
 	if !isNew {
 		c.awaitQuorum(task, h.witness.own.Sequence)
 	}

@@ -76,7 +76,7 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("irreplaceable"))
 	disk := node.copyDisk()
-	segment, err := disk.OpenReadWrite(node.host.files.getStorePath(logName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
+	segment, err := disk.OpenReadWrite(node.host.store.files.getStorePath(logName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = segment.WriteAt([]byte("damage"), 20)
 	require.NoError(t, err)
@@ -92,7 +92,7 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 
 func TestPauseDuringDiskWorkDoesNotHalt(t *testing.T) {
 	for name, isBusy := range map[string]func(*testNode) bool{
-		"log write": func(node *testNode) bool { return node.host.writer.isWriting },
+		"log write": func(node *testNode) bool { return node.host.store.isWriting },
 		"apply":     func(node *testNode) bool { return node.getGroup().applier.isApplying },
 	} {
 		t.Run(name, func(t *testing.T) {

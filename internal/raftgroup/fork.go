@@ -20,7 +20,7 @@ type forkDetector struct {
 	core          *raftCore
 	peers         *peerSet
 	log           *wal.Log
-	databases     *databaseSet
+	store         *diskStore
 	wakeLifecycle func()
 
 	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
@@ -131,7 +131,7 @@ func (f *forkDetector) checkStagedHistory(task *eventloop.Task, staged *database
 	}
 	point, isRead := f.readHistoryPoint(task)
 	isForked := false
-	isRead = isRead && f.databases.awaitDatabase(task, staged, func() (err error) {
+	isRead = isRead && f.store.awaitDatabase(task, staged, func() (err error) {
 		isForked, err = point.isContradictedBy(staged.db)
 		return err
 	})
@@ -151,7 +151,7 @@ func (f *forkDetector) reportFork(index, forkTerm uint64) {
 // readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
 func (f *forkDetector) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
 	d, point := f.core.database, historyPoint{Index: f.core.applied.Index, Term: f.core.applied.Term}
-	ok = f.databases.awaitDatabase(task, d, func() (err error) {
+	ok = f.store.awaitDatabase(task, d, func() (err error) {
 		point.TermChecksum, err = engine.ReadValue(d.db, encodeTermChecksumKey(point.Term))
 		return err
 	})

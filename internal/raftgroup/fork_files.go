@@ -12,8 +12,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -32,14 +30,9 @@ const (
 // forkArchiver moves the databases with entries that their group lacks out of the store, and raises their alarms.
 type forkArchiver struct {
 	loop      *eventloop.Loop
-	files     storeFiles
-	databases *databaseSet
-	writer    *logWriter
+	store     *diskStore
 	rebuilder *rebuilder
-	alarms    *alarmList
 	host      interface {
-		getLog() *wal.Log
-		describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog
 		ListGroups() []*Group
 		stopReplica(shard domain.ShardID, policy retention)
 	}
@@ -59,16 +52,16 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 		}
 		group.stop()
 		// Only damage lets the node continue after a failure, and that database is kept as it is.
-		a.databases.awaitDatabase(task, group.database, group.applyRemainingEntries)
+		a.store.awaitDatabase(task, group.database, group.applyRemainingEntries)
 		a.host.stopReplica(group.Shard, retention{})
-		a.databases.waitForRetiredDatabases(task, group.ID)
+		a.store.waitForRetiredDatabases(task, group.ID)
 		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
-		hardState := a.host.getLog().GetHardState(group.ID)
+		hardState := a.store.getLog().GetHardState(group.ID)
 		hardState.Commit = nil
 		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
-		a.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
-		a.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
-		task.Wait(a.writer.addCallback)
+		a.store.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
+		a.store.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
+		task.Wait(a.store.addCallback)
 		task.RunInBackground(func() { err = a.moveLastFork() })
 		if err != nil {
 			return err
@@ -81,36 +74,20 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 
 // moveLastFork performs the rename of forkKey, unless that has been done.
 func (a *forkArchiver) moveLastFork() error {
-	oldName, newName, isRecorded := strings.Cut(string(a.host.getLog().GetValue(forkKey)), " ")
+	oldName, newName, isRecorded := strings.Cut(string(a.store.getLog().GetValue(forkKey)), " ")
 	if !isRecorded {
 		return nil
 	}
-	return a.files.moveOutOfStore(oldName, newName)
+	return a.store.files.moveOutOfStore(oldName, newName)
 }
 
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
 // The stored commit index trails, so the last entries may have been acknowledged too.
 func (g *Group) applyRemainingEntries() error {
-	if _, err := g.host.databases.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
+	if _, err := g.store.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
 		return err
 	}
 	return g.database.db.Flush()
-}
-
-// applyLog applies the entries of the replica id that follow state, and returns the last state.
-func (s *databaseSet) applyLog(id domain.ReplicaID, db *engine.DB, machine Applier, state appliedState) (appliedState, error) {
-	for _, lastIndex := s.host.getLog().GetBounds(id); state.Index < lastIndex; {
-		entries, err := s.host.getLog().GetEntries(id, state.Index+1, state.Index+2, 0)
-		if err != nil {
-			return state, err
-		}
-		outcome, err := applyEntry(db, machine, state, entries[0], Entry{IsUnawaited: true})
-		if err != nil {
-			return state, err
-		}
-		state = outcome.state
-	}
-	return state, nil
 }
 
 // reportPreservedDatabases keeps an alarm active for each fork, and updates undrainedNames, until no preserved database is left.
@@ -118,18 +95,18 @@ func (a *forkArchiver) reportPreservedDatabases(task *eventloop.Task) {
 	for shards := []domain.ShardID(nil); ; task.Sleep(maintenanceInterval) {
 		var names []string
 		var err error
-		task.RunInBackground(func() { names, err = a.files.listNames(a.files.directory, "") })
+		task.RunInBackground(func() { names, err = a.store.files.listNames(a.store.files.directory, "") })
 		if err != nil {
 			continue
 		}
 		for _, shard := range shards {
-			a.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
+			a.store.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
 		}
 		shards, a.undrainedNames = nil, nil
 		for _, name := range names {
 			var shard domain.ShardID
 			if _, err := fmt.Sscanf(name, forkNameFormat, &shard, new(uint64), new(uint64)); err == nil {
-				a.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
+				a.store.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
 				shards = append(shards, shard)
 			} else if strings.HasPrefix(name, undrainedPrefix) {
 				a.undrainedNames = append(a.undrainedNames, name)
@@ -147,7 +124,7 @@ func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record repl
 }
 
 func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record replicaRecord, isNeeded func(DetachedMachine) bool) error {
-	last := a.host.describeLog(record.ID, nil)
+	last := a.store.describeLog(record.ID, nil)
 	if last.LastIndex == 0 {
 		return nil
 	}
@@ -162,18 +139,18 @@ func (a *forkArchiver) preserveReplica(task *eventloop.Task, record replicaRecor
 	copied, isKept := &database{record: record}, false
 	copied.record.Generation++
 	task.RunInBackground(func() {
-		if _, statErr := a.files.fs.Stat(a.files.fs.PathJoin(a.files.directory, name)); statErr == nil {
+		if _, statErr := a.store.files.fs.Stat(a.store.files.fs.PathJoin(a.store.files.directory, name)); statErr == nil {
 			return
 		}
-		err = a.databases.checkpointReplica(record, copied, func(machine DetachedMachine) error {
+		err = a.store.checkpointReplica(record, copied, func(machine DetachedMachine) error {
 			isKept = isNeeded(machine)
 			return nil
 		})
 		if err == nil && isKept {
-			err = a.files.moveOutOfStore(copied.record.getDirectoryName(), name)
+			err = a.store.files.moveOutOfStore(copied.record.getDirectoryName(), name)
 		} else if isDamage(err) {
 			if isKept, err = true, a.saveLogEntries(record); err == nil || isMediaError(err) {
-				err = a.files.moveOutOfStore(record.getDirectoryName(), name)
+				err = a.store.files.moveOutOfStore(record.getDirectoryName(), name)
 			}
 		}
 	})
@@ -185,7 +162,7 @@ func (a *forkArchiver) preserveReplica(task *eventloop.Task, record replicaRecor
 
 // saveLogEntries writes forkLogName into the damaged database of record, which cannot apply them.
 func (a *forkArchiver) saveLogEntries(record replicaRecord) error {
-	fs, log, directory := a.files.fs, a.host.getLog(), a.files.getStorePath(record.getDirectoryName())
+	fs, log, directory := a.store.files.fs, a.store.getLog(), a.store.files.getStorePath(record.getDirectoryName())
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -199,5 +176,5 @@ func (a *forkArchiver) saveLogEntries(record replicaRecord) error {
 			_, err = protodelim.MarshalTo(file, entries[0])
 		}
 	}
-	return errors.Join(err, file.Sync(), file.Close(), a.files.syncDirectory(directory))
+	return errors.Join(err, file.Sync(), file.Close(), a.store.files.syncDirectory(directory))
 }

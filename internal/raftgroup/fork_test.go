@@ -80,7 +80,7 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.waitUntil("the alarm is raised again", c.hasForkAlarm)
 
-	names, err := c.intact.host.files.listNames(testDirectory, forkPrefix)
+	names, err := c.intact.host.store.files.listNames(testDirectory, forkPrefix)
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
@@ -135,7 +135,7 @@ func TestForkIsFoundBeyondTheStoredCommitIndex(t *testing.T) {
 	c.RunFor(time.Second)
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
 	c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
-	require.Less(t, c.intact.host.log.GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
+	require.Less(t, c.intact.host.store.getLog().GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
 	diskWithPageCache := world.CopyWithPageCache(c.intact.disk)
 	c.intact.Crash()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
@@ -166,17 +166,17 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 	require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.intact.Run(func() { c.intact.host.Reconcile(state) })
 	c.requirePreservedEntries()
-	require.Empty(t, c.intact.host.manifest.Replicas)
+	require.Empty(t, c.intact.host.store.listReplicas())
 }
 
 func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 	for name, isCrashDue := range map[string]func(*Host) bool{
 		"after the rename": func(h *Host) bool {
-			names, _ := h.files.listNames(testDirectory, forkPrefix)
+			names, _ := h.store.files.listNames(testDirectory, forkPrefix)
 			return len(names) > 0
 		},
 		"after the log reset": func(h *Host) bool {
-			_, lastIndex := h.log.GetBounds(domain.NewReplicaID(1, h.loop.ID))
+			_, lastIndex := h.store.getLog().GetBounds(domain.NewReplicaID(1, h.loop.ID))
 			return lastIndex == 0
 		},
 	} {
@@ -186,7 +186,7 @@ func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 			c.waitUntil("the crash is due", func() bool { return isCrashDue(c.intact.host) })
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
-			_, lastIndex := c.intact.host.log.GetBounds(domain.NewReplicaID(1, c.intact.id))
+			_, lastIndex := c.intact.host.store.getLog().GetBounds(domain.NewReplicaID(1, c.intact.id))
 			require.Zero(t, lastIndex, "the rebuilt replica would apply the forked entries of its log")
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(1, 1))
@@ -239,7 +239,7 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 				}
 				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})
-			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.manifest.Replicas) == 0 })
+			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.store.listReplicas()) == 0 })
 			c.RunFor(time.Second)
 			require.NoError(t, victim.HaltError)
 			victim.findFile(t, divergedPrefix+"1", "*.sst")

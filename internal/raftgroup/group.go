@@ -10,27 +10,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
-
-// Entry is a committed proposal.
-type Entry struct {
-	Index, Term uint64
-	Data        []byte
-	// IsUnawaited is true if this replica has no proposer that waits for the result.
-	IsUnawaited bool
-	// Memory bounds what the result of Apply holds besides Data.
-	Memory *ResultMemory
-}
-
-// Applier is the background half of a state machine.
-type Applier interface {
-	// Apply runs in the background, for one entry at a time, and must commit batch.
-	// Keys that start with byte 0 are reserved.
-	Apply(batch *engine.Batch, entry Entry) (result any, err error)
-}
 
 // Machine is the replicated state of a group.
 type Machine interface {
@@ -48,6 +31,7 @@ type Machine interface {
 type Group struct {
 	raftCore
 	host            *Host
+	store           *diskStore
 	loop            *eventloop.Loop
 	machine         Machine
 	isBuildingReady bool
@@ -72,7 +56,7 @@ type Group struct {
 	reconfigurer  reconfigurer
 	sender        snapshotSender
 	receiver      snapshotReceiver
-	reclaimer     reclaimer
+	reclaimer     *reclaimer
 	comparer      comparer
 	forkDetector  forkDetector
 }
@@ -80,7 +64,7 @@ type Group struct {
 func newGroup(h *Host, opened *database) (*Group, error) {
 	g := assembleGroup(h, opened)
 	// A commit index is written only along with other changes, so it may trail the database.
-	stored := h.log.GetHardState(g.ID)
+	stored := h.store.getLog().GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
 	g.outbox.durableTerm = stored.GetTerm()
 	var err error
@@ -100,7 +84,7 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 func (g *Group) openMachine(opened *database) (err error) {
 	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.flushed, opened.flushed.Index, nil
 	if opened.wasDisputed {
-		g.host.alarms.raiseDisputeAlarm(opened.record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
+		g.store.alarms.raiseDisputeAlarm(opened.record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
 	}
 	g.machine, err = g.host.options.NewMachine(g, opened.db, opened.seed)
 	return err
@@ -108,10 +92,10 @@ func (g *Group) openMachine(opened *database) (err error) {
 
 func (g *Group) replaceMachine(installed *database) {
 	g.machine.Close()
-	g.host.databases.retireDatabase(g.database, retention{shouldDelete: true})
+	g.store.retireDatabase(g.database, retention{shouldDelete: true})
 	if err := g.openMachine(installed); err != nil {
 		g.machine = nil
-		_ = g.host.databases.checkDatabase(installed, err)
+		_ = g.store.checkDatabase(installed, err)
 	}
 }
 
@@ -173,7 +157,7 @@ func (g *Group) stop() {
 
 func (g *Group) close(policy retention) {
 	g.stop()
-	g.host.databases.retireDatabase(g.database, policy)
+	g.store.retireDatabase(g.database, policy)
 }
 
 // GetMachine returns the state machine. Installing a snapshot replaces it.
@@ -195,14 +179,14 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		g.host.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
 		return 0, false
 	}
-	g.truncator.retained.uncopiedBytes += int64(len(data))
+	g.truncator.retained.recordProposal(len(data))
 	return g.appendEntry(func() error { return g.raft.Propose(data) })
 }
 
 // RunInBackground runs work while the machine's database stays open. An error from work is reported
 // to the host, and also passed to done. It must not be called after Machine.Close.
 func (g *Group) RunInBackground(work func() error, done func(error)) {
-	g.host.databases.useDatabase(g.database, work, done)
+	g.store.useDatabase(g.database, work, done)
 }
 
 func (g *Group) processReady() {
@@ -210,7 +194,7 @@ func (g *Group) processReady() {
 		g.isBuildingReady = true
 		ready := g.raft.Ready()
 		g.isBuildingReady = false
-		if g.host.databases.checkDatabase(g.database, nil) != nil {
+		if g.store.checkDatabase(g.database, nil) != nil {
 			return // See raftStorage.Entries.
 		}
 		previous := g.hardState
@@ -264,3 +248,9 @@ func (g *Group) updateLeadership() {
 	g.loop.Logger.Info("leadership changed", "shard", g.Shard, "is_leader", isLeader, "term", g.GetTerm())
 	g.machine.OnLeadership(isLeader)
 }
+
+// IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
+func (g *Group) IsDisputed() bool { return g.store.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }
+
+// ReportGarbage tells the group that an applied entry has deleted data from its database.
+func (g *Group) ReportGarbage() { g.reclaimer.ReportGarbage() }

@@ -6,12 +6,12 @@ import (
 
 // assembleGroup connects the parts of a Group, and starts nothing.
 func assembleGroup(h *Host, opened *database) *Group {
-	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, host: h, loop: h.loop}
-	loop, core, peers, databases := h.loop, &g.raftCore, &g.peers, &h.databases
+	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, host: h, store: h.store, loop: h.loop}
+	loop, core, peers, store := h.loop, &g.raftCore, &g.peers, h.store
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
+		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 		shouldWithholdEntries: g.shouldWithholdEntries, storageListsVersion: &h.witnessSelector.version, resolveSplitVote: g.elector.resolveSplitVote,
 	}
@@ -21,11 +21,11 @@ func assembleGroup(h *Host, opened *database) *Group {
 	}
 	g.commitGate = commitGate{loop: loop, core: core, attester: &h.attester}
 	g.appender = logAppender{
-		loop: loop, core: core, log: h.log, writer: &h.writer, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
-		recordReplica: h.recordReplica, extendCampaign: g.elector.extendCampaign,
+		loop: loop, core: core, log: h.store.getLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
+		extendCampaign: g.elector.extendCampaign,
 	}
 	g.applier = entryApplier{
-		loop: loop, core: core, log: h.log, databases: databases, budget: &h.applyBudget, group: g,
+		loop: loop, core: core, log: h.store.getLog(), store: store, budget: &h.applyBudget, group: g,
 		readEntries: raftStorage{g}.readEntries, compareView: g.comparer.compareView,
 		retryApply: func() {
 			g.applier.isWaitingForBudget = false
@@ -33,9 +33,9 @@ func assembleGroup(h *Host, opened *database) *Group {
 		},
 	}
 	g.truncator = logTruncator{
-		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.space.usage,
-		getMaxLogBytes: h.getMaxLogBytes, getLaggingLogBytes: h.getLaggingLogBytes, findTransfer: g.sender.findTransfer,
-		retained: retainedLog{loop: loop, core: core, shared: h.log, files: h.files, segmentSize: h.options.WAL.SegmentSize},
+		loop: loop, core: core, peers: peers, log: h.store.getLog(), store: store,
+		findTransfer: g.sender.findTransfer,
+		retained:     store.newRetainedLog(opened.record),
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: h.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
@@ -48,15 +48,15 @@ func assembleGroup(h *Host, opened *database) *Group {
 		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: &h.suspicion, appender: &g.appender,
 	}
 	g.reconfigurer = reconfigurer{core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
-	g.sender = snapshotSender{isDisputed: g.IsDisputed, loop: loop, core: core, peers: peers, databases: databases, chunkBytes: h.options.SnapshotChunkBytes}
+	g.sender = snapshotSender{isDisputed: g.IsDisputed, loop: loop, core: core, peers: peers, store: store, chunkBytes: h.options.SnapshotChunkBytes}
 	g.receiver = snapshotReceiver{
-		loop: loop, core: core, databases: databases, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
+		loop: loop, core: core, store: store, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}
-	g.reclaimer = reclaimer{loop: loop, space: &h.space.usage, databases: databases}
+	g.reclaimer = store.newReclaimer()
 	g.comparer = comparer{
-		loop: loop, core: core, peers: peers, outbox: &g.outbox, scrubber: &h.scrubber, databases: databases, alarms: &h.alarms,
+		loop: loop, core: core, peers: peers, outbox: &g.outbox, scrubber: &h.scrubber, store: store,
 		isApplying: func() bool { return g.applier.isApplying }, stopDamagedGroups: h.stopDamagedGroups,
 	}
-	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: h.log, databases: databases, wakeLifecycle: h.wakeLifecycle}
+	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: h.store.getLog(), store: store, wakeLifecycle: h.wakeLifecycle}
 	return g
 }

@@ -19,7 +19,7 @@ func (s *peerSet) canStoreEntries(id domain.ReplicaID) bool {
 // hasSpace reports whether the replica can store entries, and is known to have at least floor free.
 func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
 	if id == g.ID {
-		return !g.host.space.usage.IsBelow(floor)
+		return !g.store.space.getUsage().IsBelow(floor)
 	}
 	known := g.peers.getPeer(id)
 	return g.peers.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
@@ -27,7 +27,7 @@ func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
 
 // IsNearFull reports whether the leader must refuse growth: a commit needs a voter that is near full, or its own disk has no room for the log.
 func (g *Group) IsNearFull() bool {
-	if g.host.space.usage.IsBelow(diskspace.FloorAppend) {
+	if g.store.space.getUsage().IsBelow(diskspace.FloorAppend) {
 		return true
 	}
 	hasNearFullVoter := g.host.IsNearFull() ||
@@ -37,7 +37,7 @@ func (g *Group) IsNearFull() bool {
 
 // GetFullestDisk returns the usage with the least free space among the voters that receive the leader's entries.
 func (g *Group) GetFullestDisk() diskspace.Usage {
-	fullest := g.host.space.usage
+	fullest := g.store.space.getUsage()
 	for _, id := range g.applied.Voters {
 		usage := g.peers.getPeer(id).usage
 		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.peers.canStoreEntries(id) && !g.peers.getPeer(id).areEntriesWithheld {
@@ -57,7 +57,7 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 	known.areEntriesWithheld = false
 	if known.usage.IsNearFloorAppend() && g.Shard != domain.CatalogShard {
 		hasQuorum := g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
-		isTooLarge := previousIndex < g.applied.Index && g.host.log.FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
+		isTooLarge := previousIndex < g.applied.Index && g.store.getLog().FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
 		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.FloorAppend) && (hasQuorum || isTooLarge)
 	}
 	return known.areEntriesWithheld
@@ -66,16 +66,16 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 // admitEntries bounds the space that a follower takes beyond its last measurement: by the entries
 // since then, and by those that its database lacks.
 func (g *Group) admitEntries(message *raftMessage) bool {
-	const unmeasuredDivisor, unappliedDivisor = 16, 8
-	space := &g.host.space
-	if !space.usage.HasFreeBytes(unmeasuredDivisor*space.unmeasuredBytes) || space.usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
-		g.host.log.FindSuffix(g.ID, space.usage.FreeBytes/int64(unappliedDivisor*len(g.host.groups))) > g.applied.Index+1 {
+	const unappliedDivisor = 8
+	if usage := g.store.space.getUsage(); usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
+		g.store.getLog().FindSuffix(g.ID, usage.FreeBytes/int64(unappliedDivisor*len(g.host.groups))) > g.applied.Index+1 {
 		return false
 	}
+	var byteCount int64
 	for _, entry := range message.Entries {
-		space.unmeasuredBytes += int64(len(entry.Data))
+		byteCount += int64(len(entry.Data))
 	}
-	return true
+	return g.store.space.tryAddUnmeasuredBytes(byteCount)
 }
 
 // refuseEntries removes the entries of message, and reports whether the rest may be answered. Each answer makes the
@@ -93,7 +93,7 @@ func (g *Group) refuseEntries(message *raftMessage) bool {
 
 // transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.
 func (g *Group) transferIfOutOfSpace() {
-	if !g.isLeader || !g.host.space.usage.IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
+	if !g.isLeader || !g.store.space.getUsage().IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
 		return
 	}
 	for _, id := range g.applied.Voters {

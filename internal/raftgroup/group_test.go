@@ -41,7 +41,7 @@ func TestCommittedEntrySurvivesPowerLossOfAllNodes(t *testing.T) {
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
 	}
 	successor, _ := c.waitForLeader(followers)
-	entries, err := successor.host.log.GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
+	entries, err := successor.host.store.getLog().GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }
@@ -83,7 +83,7 @@ func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
 	group := followers[0].getGroup()
 	require.Equal(t, lastIndex, group.GetAppliedIndex())
 	require.EqualValues(t, 1, group.database.record.Generation, "number of snapshots")
-	base, _ := leader.host.log.GetBounds(leader.getGroup().ID)
+	base, _ := leader.host.store.getLog().GetBounds(leader.getGroup().ID)
 	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
 }
 
@@ -139,7 +139,7 @@ func TestProposeDoesNotRetainData(t *testing.T) {
 	index := c.proposeEntry(leader, data)
 	clear(data)
 	c.waitUntilApplied(leader, index)
-	entries, err := leader.host.log.GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
+	entries, err := leader.host.store.getLog().GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }

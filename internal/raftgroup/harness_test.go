@@ -126,7 +126,7 @@ func (c *testCluster) close() {
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
 	options.NewMachine = func(group *Group, _ *engine.DB, _ []byte) (Machine, error) {
-		return flushWaitingMachine{buffers: group.host.databases.buffers}, nil
+		return flushWaitingMachine{buffers: group.host.store.buffers}, nil
 	}
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }

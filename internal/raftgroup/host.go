@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,13 +72,9 @@ type Options struct {
 type Host struct {
 	loop           *eventloop.Loop
 	options        Options
-	log            *wal.Log
-	files          storeFiles
-	databases      databaseSet
+	store          *diskStore
 	fetcher        snapshotFetcher
 	rebuilder      rebuilder
-	writer         logWriter
-	alarms         alarmList
 	scrubber       scrubber
 	relocator      relocator
 	applyBudget    applyBudget
@@ -93,7 +88,6 @@ type Host struct {
 	witnessSelector witnessSelector
 	attester        attester
 	markReporter    *markReporter
-	copyDetector    copyDetector
 	suspicion       suspicion
 	acceptance      acceptance
 
@@ -102,7 +96,6 @@ type Host struct {
 	isVerified    bool
 	diskFailure   error
 	diskListeners []func()
-	space         spaceMonitor
 	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
 	// after the last pause.
 	maintenanceTime, resumeTime time.Duration
@@ -123,14 +116,13 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := assembleHost(loop, options)
-	if err := h.space.account.ReleaseBallast(); err != nil {
+	if err := h.store.space.getAccount().ReleaseBallast(); err != nil {
 		loop.Logger.Warn("cannot delete the ballast file", "error", err)
 	}
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}
-	h.space.buffers.SetAccount(h.space.account)
-	h.space.setUsage(h.space.account.MeasureUsage())
+	h.store.space.startAccounting()
 	h.startWitness()
 	h.inbox.registerPeerHandlers()
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
@@ -142,12 +134,12 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		}
 	})
 	loop.RunEvery(tickInterval, func() {
-		if err := h.databases.backgroundError.Swap(nil); err != nil {
-			h.reportError(*err)
+		if err := h.store.takeBackgroundError(); err != nil {
+			h.reportError(err)
 		}
 		h.stopDamagedGroups()
 		if h.isVerified {
-			h.space.startMeasurement()
+			h.store.space.startMeasurement()
 		}
 		for _, group := range h.listActiveGroups() {
 			group.tick()
@@ -161,13 +153,11 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 
 // assembleHost connects the parts of a Host, and starts nothing.
 func assembleHost(loop *eventloop.Loop, options Options) *Host {
-	h := &Host{loop: loop, options: options, files: storeFiles{options.FS, options.Directory, loop.Logger}, alarms: alarmList{loop: loop}}
-	mark := &h.witness.own
-	h.databases = databaseSet{loop: loop, options: &h.options, files: h.files, buffers: cmp.Or(options.WriteBuffers, engine.NewPool(64<<20)), mark: mark, host: h}
-	h.writer = logWriter{
-		loop: loop, directory: options.Directory, getLog: h.getLog, mark: mark,
-		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),
-	}
+	h := &Host{loop: loop, options: options}
+	h.store = newStore(loop, storeOptions{
+		FS: options.FS, Directory: options.Directory, WAL: options.WAL, MaxLogBytes: options.MaxLogBytes, WriteBuffers: options.WriteBuffers,
+		NewPebbleOptions: options.NewPebbleOptions, OpenDetachedMachine: options.OpenDetachedMachine, GetFileIdentity: options.GetFileIdentity,
+	}, &h.witness.own, h)
 	h.witnessView.getOwnWitnesses = options.GetWitnesses
 	h.attester = attester{
 		loop: loop, getWitnesses: h.witnessView.getWitnesses, recordCoordinators: h.witnessView.recordCoordinators,
@@ -176,31 +166,27 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		},
 		progress: map[attestationKey]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
 	}
-	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
-	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}
-	h.fetcher.space = snapshotSpace{loop: loop, monitor: &h.space, alarms: &h.alarms, shortages: map[domain.ShardID]spaceShortage{}}
+	h.fetcher = snapshotFetcher{loop: loop, store: h.store, bytesPerSecond: options.SnapshotBytesPerSecond}
+	h.fetcher.space = snapshotSpace{loop: loop, store: h.store, shortages: map[domain.ShardID]spaceShortage{}}
 	h.rebuilder = rebuilder{
-		loop: loop, databases: &h.databases, fetcher: &h.fetcher, writer: &h.writer, alarms: &h.alarms, manifest: &h.manifest, host: h,
+		loop: loop, store: h.store, fetcher: &h.fetcher, host: h,
 		suspicion: &h.suspicion, reopened: map[domain.ShardID]replicaRecord{},
 	}
 	h.scrubber = scrubber{
-		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,
+		loop: loop, interval: options.ScrubInterval, store: h.store, host: h,
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
 	h.inbox = inbox{loop: loop, witness: &h.witness, rebuilder: &h.rebuilder, host: h}
-	h.quarantines = quarantineList{node: loop.ID, files: h.files, host: h}
-	h.forkArchiver = forkArchiver{loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, alarms: &h.alarms, host: h}
+	h.quarantines = quarantineList{node: loop.ID, files: h.store.files, host: h}
+	h.forkArchiver = forkArchiver{loop: loop, store: h.store, rebuilder: &h.rebuilder, host: h}
 	h.reconciler = reconciler{
-		loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
-		quarantines: &h.quarantines, alarms: &h.alarms, suspicion: &h.suspicion, manifest: &h.manifest, space: &h.space, mark: mark, host: h,
+		loop: loop, store: h.store, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
+		quarantines: &h.quarantines, suspicion: &h.suspicion, host: h,
 	}
 	h.relocator.host, h.applyBudget.limits = h, &loop.Tuning.Replication
 	h.catchUpWindows = catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}}
 	return h
 }
-
-// getLog returns the log of the current disk.
-func (h *Host) getLog() *wal.Log { return h.log }
 
 func (h *Host) isDiskVerified() bool { return h.isVerified }
 
@@ -234,12 +220,12 @@ func (h *Host) setVerified(isVerified bool) {
 }
 
 // GetValue returns a node-level record, or nil. Records are lost with the disk.
-func (h *Host) GetValue(key string) []byte { return h.log.GetValue(key) }
+func (h *Host) GetValue(key string) []byte { return h.store.getLog().GetValue(key) }
 
 // SetValue stores a small node-level record and calls done, if not nil, once it is durable.
 func (h *Host) SetValue(key string, value []byte, done func()) {
-	h.writer.addValue(key, value)
-	h.writer.addCallback(done)
+	h.store.addValue(key, value)
+	h.store.addCallback(done)
 }
 
 func (h *Host) findGroupIndex(shard domain.ShardID) (int, bool) {
@@ -278,16 +264,11 @@ func (h *Host) reportError(err error) {
 func (h *Host) reportDamage(err error) {
 	if h.diskFailure == nil {
 		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
-		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
+		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
 		h.diskFailure = err
 		h.setVerified(false)
 		h.wakeLifecycle()
 	}
-}
-
-func isSystemError(err error) bool {
-	var errno syscall.Errno
-	return errors.As(err, &errno) && errno != syscall.ENOENT
 }
 
 // Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
@@ -313,3 +294,15 @@ func (h *Host) Close(done func()) {
 	h.onClosed = done
 	h.wakeLifecycle()
 }
+
+// GetDiskUsage returns the last measurement of the node's disk.
+func (h *Host) GetDiskUsage() diskspace.Usage { return h.store.space.getUsage() }
+
+// IsNearFull is that of diskspace.Usage.
+func (h *Host) IsNearFull() bool { return h.store.space.getUsage().IsNearFull() }
+
+// IsLowOnSpace is that of diskspace.Usage.
+func (h *Host) IsLowOnSpace() bool { return h.store.space.getUsage().IsLowOnSpace() }
+
+// ListAlarms returns the node's active and recently resolved alarms, oldest first.
+func (h *Host) ListAlarms() []cluster.Alarm { return h.store.alarms.ListAlarms() }

@@ -87,7 +87,7 @@ func (g *Group) learnCommitIndex(message *raftMessage) {
 	if !isNeeded || g.leader != 0 || message.Commit <= g.hardState.GetCommit() {
 		return
 	}
-	if term, err := g.host.log.GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
+	if term, err := g.store.getLog().GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
 		g.step(&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(uint64(g.ID)), Term: new(g.GetTerm()), Index: new(message.Commit), LogTerm: &term, Commit: new(message.Commit),
 		})
@@ -102,7 +102,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
-		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
+		if _, lastIndex := g.store.getLog().GetBounds(g.ID); message.Commit > lastIndex {
 			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
 			return
 		}
@@ -112,7 +112,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 		g.elector.recordLeaderMessage(message.Term)
-		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
+		if g.store.getUnwrittenBytes() >= g.loop.Tuning.Replication.UnwrittenBytes {
 			message.Entries = nil // The next append is rejected, and the leader sends them again.
 		} else if g.Shard != domain.CatalogShard && !g.admitEntries(message) && !g.refuseEntries(message) {
 			return
@@ -129,7 +129,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		g.host.attester.confirmStorageLists(message, &g.commitGate)
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
-			g.host.writer.requestWrite() // See scheduleAppend.
+			g.store.requestWrite() // See scheduleAppend.
 		}
 	case raftpb.MsgHeartbeatResp:
 		g.latencies.recordReport(g.peers.getPeer(message.From), time.Duration(message.RejectHint))

@@ -55,7 +55,7 @@ func (c *testCluster) storeInterruptedChange(kind raftpb.ConfChangeType, subject
 			update.HardState.Commit = new(last.Index + 1)
 		}
 		node.Crash()
-		require.NoError(c.t, node.host.log.Write(wal.Batch{Updates: []wal.Update{update}}))
+		require.NoError(c.t, node.host.store.getLog().Write(wal.Batch{Updates: []wal.Update{update}}))
 	}
 }
 
@@ -155,7 +155,7 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			t.Log(len(running), "nodes run,", len(copied), "on copies")
 			c.restartInVersion(supportedVersions[seed%2], running, copied)
 			leader, _ = c.waitForLeader(running)
-			term, err := leader.host.log.GetTerm(leader.getGroup().ID, acknowledged.Index)
+			term, err := leader.host.store.getLog().GetTerm(leader.getGroup().ID, acknowledged.Index)
 			require.NoError(t, err)
 			require.Equal(t, acknowledged.Term, term, "the leader lacks the acknowledged entry %d", acknowledged.Index)
 			c.waitUntil("no voter is suspect", func() bool {

@@ -53,7 +53,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			h.reportError(err)
 		}
 		h.stopDisk(task)
-		err = h.log.Close()
+		err = h.store.getLog().Close()
 		if h.onClosed != nil {
 			h.onClosed()
 			return
@@ -63,7 +63,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 		}
 		cause := h.diskFailure
 		if h.diskFailure, h.reconciler.bootstrap = nil, nil; err == nil {
-			h.databases.backgroundError.Store(nil)
+			_ = h.store.takeBackgroundError() // It belongs to the failed disk.
 			err = h.replaceDisk()
 		}
 		if err != nil {
@@ -74,7 +74,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			h.loop.Halt(cause)
 			return
 		}
-		h.writer.resume()
+		h.store.resume()
 	}
 }
 
@@ -83,14 +83,14 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		return err
 	}
 	h.loop.StartTask(h.forkArchiver.reportPreservedDatabases)
-	if description := h.log.GetValue(wal.LostTailKey); description != nil {
+	if description := h.store.getLog().GetValue(wal.LostTailKey); description != nil {
 		h.loop.Logger.Error("the end of the log is damaged; its replicas vote only after they have caught up", "error", string(description))
-		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, string(description))
+		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, string(description))
 	}
 	var inUse []string
-	for _, record := range slices.Clone(h.manifest.Replicas) {
+	for _, record := range h.store.listReplicas() {
 		var opened *database
-		task.RunInBackground(func() { opened, err = h.databases.openDatabase(record) })
+		task.RunInBackground(func() { opened, err = h.store.openDatabase(record) })
 		if isDamage(err) {
 			h.rebuilder.startRebuild(record, err)
 		} else if err != nil {
@@ -104,7 +104,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	if h.isStopping() {
 		return nil
 	}
-	if task.RunInBackground(func() { err = h.files.removeDirectories(h.files.getStorePath(""), replicaPrefix, inUse) }); err != nil || h.isStopping() {
+	if task.RunInBackground(func() { err = h.store.removeUnusedDatabases(inUse) }); err != nil || h.isStopping() {
 		return err
 	}
 	h.setVerified(true)
@@ -119,10 +119,10 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 func (h *Host) stopDisk(task *eventloop.Task) {
 	h.isVerified = false
 	h.scrubber.task.Cancel()
-	for _, record := range h.manifest.Replicas {
+	for _, record := range h.store.listReplicas() {
 		h.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
 	}
-	for len(h.databases.retiring) > 0 || !h.writer.suspendIfIdle() {
+	for h.store.hasRetiringDatabases() || !h.store.suspendIfIdle() {
 		task.Sleep(time.Millisecond)
 	}
 }
@@ -149,7 +149,7 @@ func (h *Host) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID
 func (h *Host) addGroup(opened *database) error {
 	group, err := newGroup(h, opened)
 	if err != nil {
-		h.databases.retireDatabase(opened, retention{})
+		h.store.retireDatabase(opened, retention{})
 		if !isDamage(err) {
 			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
 		}

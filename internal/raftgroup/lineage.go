@@ -34,15 +34,15 @@ func (l lineage) isIndependentOf(other lineage) bool {
 	return len(l) > 0 && len(other) > 0 && !slices.ContainsFunc(l, func(id domain.ReplicaID) bool { return slices.Contains(other, id) })
 }
 
-// getLineage returns the lineage of d, a database of g. An unknown one may include any member.
-func (c *raftCore) getLineage(d *database) lineage {
+// getLineage returns the lineage of d. An unknown one may include any member of applied.
+func (d *database) getLineage(applied *appliedState) lineage {
 	switch {
 	case len(d.lineage) > 0:
 		return d.lineage
 	case d.record.Generation == 0:
-		return lineage{c.ID}
+		return lineage{d.record.ID}
 	default: // Release 0.3 or an earlier one made the copy.
-		return newLineage(c.applied.listMembers()...)
+		return newLineage(applied.listMembers()...)
 	}
 }
 

@@ -15,14 +15,13 @@ type logAppender struct {
 	loop       *eventloop.Loop
 	core       *raftCore
 	log        *wal.Log
-	writer     *logWriter
+	store      *diskStore
 	outbox     *outbox
 	commitGate *commitGate
 	receiver   interface {
 		takeStagedDatabase() *database
 		installSnapshot(installed *database)
 	}
-	recordReplica  func(replicaRecord)
 	extendCampaign func(durableTerm uint64, startTime time.Duration)
 
 	// unwrittenCount is the number of storage appends that wait for the log writer.
@@ -33,7 +32,7 @@ type logAppender struct {
 // commit before a follower has answered anyway.
 func (a *logAppender) scheduleAppend(message *raftpb.Message, hasVoted bool) {
 	if a.core.isLeader && a.core.isRaftLeader && len(a.core.applied.Voters) > 1 {
-		a.writer.allowDelay(func() { a.appendToLog(message, hasVoted) })
+		a.store.allowDelay(func() { a.appendToLog(message, hasVoted) })
 	} else {
 		a.appendToLog(message, hasVoted)
 	}
@@ -46,7 +45,7 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 	if message.Snapshot != nil {
 		installed = a.receiver.takeStagedDatabase()
 		update.Reset = &wal.Position{Index: installed.flushed.Index, Term: installed.flushed.Term}
-		a.recordReplica(installed.record)
+		a.store.recordReplica(installed.record)
 	}
 	if hasVoted || installed != nil || len(message.Entries) > 0 {
 		if failpoint.IsEnabled("vote-before-fsync") {
@@ -56,7 +55,7 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 				}
 			}
 		}
-		a.writer.addUpdate(update)
+		a.store.addUpdate(update)
 	} else if a.unwrittenCount == 0 {
 		a.releaseResponses(message)
 		return
@@ -70,7 +69,7 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 		}
 	}
 	term, startTime := a.core.GetTerm(), a.loop.GetTime()
-	a.writer.addCallback(func() {
+	a.store.addCallback(func() {
 		if a.unwrittenCount--; installed != nil {
 			a.receiver.installSnapshot(installed)
 		}
@@ -87,7 +86,7 @@ func (a *logAppender) releaseResponses(message *raftpb.Message) {
 		if a.core.isStopped {
 			return
 		} else if response.GetTo() == uint64(a.core.ID) {
-			a.commitGate.stepMessage(response, *a.writer.mark)
+			a.commitGate.stepMessage(response, a.store.getDurableLSN())
 		} else {
 			a.outbox.sendRaftMessage(response)
 		}
@@ -97,7 +96,7 @@ func (a *logAppender) releaseResponses(message *raftpb.Message) {
 // storeCommitIndex lets a replica that has become idle know after a power loss that its last entries are committed.
 func (a *logAppender) storeCommitIndex() {
 	if !a.core.isStopped && a.unwrittenCount == 0 && a.core.hardState.GetCommit() > a.log.GetHardState(a.core.ID).GetCommit() {
-		a.writer.addUpdate(wal.Update{Replica: a.core.ID, HardState: a.core.hardState})
+		a.store.addUpdate(wal.Update{Replica: a.core.ID, HardState: a.core.hardState})
 	}
 }
 

@@ -19,19 +19,17 @@ const maxWriteDelay = 5 * time.Second
 
 // logTruncator flushes the database of one replica, and releases the entries that nothing needs any more.
 type logTruncator struct {
-	loop                               *eventloop.Loop
-	core                               *raftCore
-	peers                              *peerSet
-	log                                *wal.Log
-	databases                          *databaseSet
-	space                              *diskspace.Usage
-	getMaxLogBytes, getLaggingLogBytes func() int64
-	findTransfer                       func(to domain.ReplicaID) *transfer
+	loop         *eventloop.Loop
+	core         *raftCore
+	peers        *peerSet
+	log          *wal.Log
+	store        *diskStore
+	findTransfer func(to domain.ReplicaID) *transfer
 
 	flushedIndex uint64
 	isFlushing   bool
 
-	retained retainedLog
+	retained *retainedLog
 	// pacingBytes is the size of retained at which writes wait, or zero if they do not.
 	pacingBytes int64
 	// admissionTime is the last time at which an ordinary write did not have to wait.
@@ -40,7 +38,7 @@ type logTruncator struct {
 
 // truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
 func (t *logTruncator) truncateLog() {
-	index := t.log.GetRetentionIndex(t.core.ID, t.getMaxLogBytes())
+	index := t.log.GetRetentionIndex(t.core.ID, t.store.getMaxLogBytes())
 	if index > t.flushedIndex && t.core.applied.Index > t.flushedIndex && !t.isFlushing {
 		t.flushThrough(min(index, t.core.applied.Index))
 	}
@@ -60,7 +58,7 @@ func (t *logTruncator) flushThrough(index uint64) {
 	d := t.core.database
 	var durableIndex uint64
 	t.isFlushing = true
-	t.databases.useDatabase(d, func() (err error) {
+	t.store.useDatabase(d, func() (err error) {
 		if durableIndex, err = d.readDurableIndex(); err != nil || durableIndex >= index {
 			return err
 		}
@@ -77,7 +75,7 @@ func (t *logTruncator) flushThrough(index uint64) {
 // defaultIndex is where the log would start if no follower lagged.
 func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
-	needed, keepBytes := matchIndex, t.getLaggingLogBytes()
+	needed, keepBytes := matchIndex, t.store.getLaggingLogBytes()
 	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
 		follower.snapshotIndex, follower.hasExceededLogLimit = 0, false
 	}
@@ -130,7 +128,7 @@ func (t *logTruncator) updateRetainedLog() {
 	if baseIndex == math.MaxUint64 {
 		t.retained.release()
 	} else {
-		t.retained.retainEntries(baseIndex)
+		t.retained.retainEntries(baseIndex, t.core.applied.Index, t.core.GetTerm())
 	}
 }
 
@@ -144,7 +142,7 @@ func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 	if isUrgent {
 		maxBytes += maxBytes / 8
 	}
-	shouldDelay := maxBytes > 0 && t.retained.log != nil && t.retained.getSize()+t.retained.uncopiedBytes >= maxBytes
+	shouldDelay := maxBytes > 0 && t.retained.exceedsSize(maxBytes)
 	if !shouldDelay && !isUrgent {
 		t.admissionTime = t.loop.GetTime()
 	}
@@ -154,15 +152,16 @@ func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 // getSnapshotLogBytes returns how large a log of usedBytes may become for the snapshot of follower: a quarter of the space that it could
 // have or, if that has not sufficed, almost all. It makes only a disk with little room low on space, which costs history.
 func (t *logTruncator) getSnapshotLogBytes(follower *peer, usedBytes int64) int64 {
-	if t.space.TotalBytes == 0 {
-		return laggingLogFactor * defaultMaxLogBytes
+	usage := t.store.space.getUsage()
+	if usage.TotalBytes == 0 {
+		return defaultLaggingLogBytes
 	}
-	availableBytes, floorBytes := t.space.FreeBytes+usedBytes, t.space.GetLowSpaceBytes()
+	availableBytes, floorBytes := usage.FreeBytes+usedBytes, usage.GetLowSpaceBytes()
 	if !follower.hasExceededLogLimit {
 		return availableBytes / 4
 	}
 	if availableBytes < 2*floorBytes {
-		floorBytes = t.space.GetFloorBytes(diskspace.FloorGrowth)
+		floorBytes = usage.GetFloorBytes(diskspace.FloorGrowth)
 	}
 	return max(availableBytes/4, availableBytes-floorBytes/8*9)
 }

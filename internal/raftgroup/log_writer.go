@@ -3,9 +3,13 @@ package raftgroup
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -17,11 +21,10 @@ import (
 type logWriter struct {
 	loop      *eventloop.Loop
 	directory string
-	getLog    func() *wal.Log
+	log       *wal.Log
 	// mark is the disk's own. The writer raises its Sequence.
-	mark *witness.DurableLSN
-	// prepareRename is that of copyDetector.
-	prepareRename func(sequence uint64) func() error
+	mark         *witness.DurableLSN
+	copyDetector copyDetector
 	// bootRecord is that of Options once the disk has passed the first step of its check, and nil before.
 	bootRecord witness.BootRecord
 
@@ -111,11 +114,11 @@ func (w *logWriter) startWrite() {
 		bootRecord = w.bootRecord
 		w.addValue(diskKey, codec.Append(nil, &record))
 	}
-	batch, byteCount, log := w.pending, w.unwrittenBytes, w.getLog()
+	batch, byteCount, log := w.pending, w.unwrittenBytes, w.log
 	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, w.loop.GetTime()
 	w.dueTime = math.MaxInt64 // addValue has lowered it.
 	var err error
-	renameMarker := w.prepareRename(record.Sequence)
+	renameMarker := w.copyDetector.prepareRename(record.Sequence)
 	w.loop.RunInBackground(func() {
 		err = log.Write(batch)
 		if err == nil {
@@ -161,4 +164,45 @@ func (w *logWriter) suspendIfIdle() bool {
 func (w *logWriter) resume() {
 	w.isSuspended = false
 	w.scheduleWrite()
+}
+
+// getDurableLSN returns the position through which the disk is durable.
+func (w *logWriter) getDurableLSN() witness.DurableLSN { return *w.mark }
+
+// getUnwrittenBytes returns the size of the entries that have been added and are not yet durable.
+func (w *logWriter) getUnwrittenBytes() int { return w.unwrittenBytes }
+
+// getWriteDurations returns the durations of all finished writes.
+func (w *logWriter) getWriteDurations() measure.Histogram { return w.durations }
+
+// rewriteEntries writes stored entries of the replica id again, before the pending updates, which may replace them.
+func (w *logWriter) rewriteEntries(id domain.ReplicaID, entries []*raftpb.Entry) {
+	w.pending.Updates = slices.Insert(w.pending.Updates, 0, wal.Update{Replica: id, Entries: entries})
+	w.advanceSequence()
+}
+
+// disableAutomaticWrites leaves all writes to writePending, for a store whose event loop does not run.
+func (w *logWriter) disableAutomaticWrites() { w.scheduleWrite = func() {} }
+
+// writePending writes the pending changes synchronously, without raising the sequence number.
+func (w *logWriter) writePending() error {
+	batch := w.pending
+	w.pending = wal.Batch{}
+	return w.log.Write(batch)
+}
+
+// initializeDisk writes the ID of a new disk synchronously. It does nothing if the log has an ID.
+func (w *logWriter) initializeDisk() error {
+	if w.log.GetValue(diskKey) != nil {
+		return nil
+	}
+	w.addValue(diskKey, codec.Append(nil, &diskRecord{Format: diskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk}))
+	return w.writePending()
+}
+
+func getDataSize(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.Data)
+	}
+	return size
 }

@@ -15,28 +15,7 @@ const (
 	stallTimeout = time.Minute
 	// pauseThreshold is the gap between two maintenance runs that shows a pause of the process.
 	pauseThreshold = 10 * maintenanceInterval
-
-	defaultMaxLogBytes = 512 << 20
-	// laggingLogFactor times the usual log size is kept for a follower that lags.
-	laggingLogFactor = 4
 )
-
-func (h *Host) getMaxLogBytes() int64 {
-	if h.options.MaxLogBytes != 0 {
-		return h.options.MaxLogBytes
-	} else if h.space.usage.TotalBytes == 0 {
-		return defaultMaxLogBytes
-	}
-	return min(h.space.usage.TotalBytes/32, defaultMaxLogBytes)
-}
-
-// getLaggingLogBytes returns how large the log may become for a replica that lags or has stalled.
-func (h *Host) getLaggingLogBytes() int64 {
-	if h.IsNearFull() {
-		return h.getMaxLogBytes()
-	}
-	return laggingLogFactor * h.getMaxLogBytes()
-}
 
 func (h *Host) runMaintenance() {
 	// A pause of the process also ages the work in flight, which is no evidence against the disk.
@@ -46,7 +25,7 @@ func (h *Host) runMaintenance() {
 	}
 	h.maintenanceTime = now
 	canDetectStall := now-h.resumeTime > stallTimeout
-	if canDetectStall && h.writer.getWriteAge() > stallTimeout {
+	if canDetectStall && h.store.getWriteAge() > stallTimeout {
 		h.loop.Halt(fmt.Errorf("disk of %q stalled: a log write has taken over %v", h.options.Directory, stallTimeout))
 	}
 	if !h.isVerified {
@@ -94,13 +73,13 @@ func (h *Host) flushBeforeStop(task *eventloop.Task) {
 // repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
 // flushes the databases that depend on them.
 func (h *Host) repairLog() {
-	if damage := h.log.TakeDamage(); damage != nil {
+	if damage := h.store.getLog().TakeDamage(); damage != nil {
 		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
-		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
+		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
 	}
-	if h.log.HasDamagedSegment() {
-		h.writer.advanceSequence()
+	if h.store.getLog().HasDamagedSegment() {
+		h.store.advanceSequence()
 	} else {
-		h.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+		h.store.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
 	}
 }

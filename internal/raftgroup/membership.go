@@ -106,3 +106,15 @@ func (m membership) countActiveMembers() int {
 }
 
 func getMajority(count int) int { return count/2 + 1 }
+
+// encodeChange returns the proposal of c. With a predecessor, it enters a joint configuration.
+func (c membershipChange) encodeChange(context []byte) raftpb.ConfChangeI {
+	change := &raftpb.ConfChange{Type: c.kind.Enum(), NodeId: new(uint64(c.id)), Context: context}
+	if c.predecessor == 0 {
+		return change
+	}
+	joint := change.AsV2()
+	joint.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(c.predecessor))})
+	return joint
+}

@@ -6,29 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
-
-// peerHeader addresses a message from one replica to another.
-type peerHeader struct {
-	Shard domain.ShardID
-	From  domain.ReplicaID
-	To    domain.ReplicaID
-	Term  uint64
-	Mark  witness.DurableLSN
-}
-
-// Code implements codec.Coder.
-func (m *peerHeader) Code(c *codec.Codec) {
-	codec.CodeInt(c, &m.Shard)
-	codec.CodeInt(c, &m.From)
-	codec.CodeInt(c, &m.To)
-	codec.CodeInt(c, &m.Term)
-	m.Mark.Code(c)
-}
 
 // raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
 // snapshot: it tells the recipient to fetch one. In a pre-vote and its answer, Commit and RejectHint may be the

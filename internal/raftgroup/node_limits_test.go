@@ -50,7 +50,7 @@ func TestFollowerWithAStalledDiskHoldsFewEntriesAndCatchesUp(t *testing.T) {
 		lastIndex = c.commitEntry(leader, make([]byte, entryBytes))
 	}
 	c.RunFor(100 * time.Millisecond)
-	require.Equal(t, limitBytes, stalled.host.writer.unwrittenBytes)
+	require.Equal(t, limitBytes, stalled.host.store.getUnwrittenBytes())
 	stalled.WorkStallRate = 0
 	stalled.ResumeWork()
 	c.waitUntilApplied(stalled, lastIndex)

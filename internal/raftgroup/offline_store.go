@@ -13,7 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
@@ -31,16 +30,12 @@ type OfflineStore struct {
 func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
 	h := assembleHost(eventloop.New(node, nil, random, slog.Default()), options)
 	h.loop.RaiseActiveVersion(MinOfflineVersion)
-	h.writer.scheduleWrite = func() {}
+	h.store.disableAutomaticWrites()
 	if err := h.loadStore(); err != nil {
 		return nil, err
 	}
 	s := &OfflineStore{host: h}
-	if s.GetValue(diskKey) != nil {
-		return s, nil
-	}
-	s.SetValue(diskKey, codec.Append(nil, &diskRecord{Format: diskFormatVersion, Node: node, Disk: h.witness.own.Disk}))
-	if err := s.Commit(); err != nil {
+	if err := h.store.initializeDisk(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -52,7 +47,7 @@ func (s *OfflineStore) RaiseActiveVersion(version codec.Version) {
 }
 
 // Close discards the changes since the last Commit.
-func (s *OfflineStore) Close() error { return s.host.log.Close() }
+func (s *OfflineStore) Close() error { return s.host.store.getLog().Close() }
 
 // GetDisk returns the disk's identity and sequence number.
 func (s *OfflineStore) GetDisk() (domain.DiskID, uint64) {
@@ -88,7 +83,7 @@ func (s *OfflineStore) IsDiskCurrent() bool { return s.host.suspicion.isDiskCurr
 func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key) }
 
 // SetValue changes a node-level record.
-func (s *OfflineStore) SetValue(key string, value []byte) { s.host.writer.addValue(key, value) }
+func (s *OfflineStore) SetValue(key string, value []byte) { s.host.store.addValue(key, value) }
 
 // ListRecoveries returns the recoveries that the node has learned of.
 func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.host.readRecoveries() }
@@ -100,24 +95,24 @@ func (s *OfflineStore) RetainQuarantines() { s.host.quarantines.retainQuarantine
 // damaged. hasLearner reports a learner, a joint configuration, or a change of them that the replica has not committed.
 func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine DetachedMachine)) error {
 	h := s.host
-	for _, record := range h.manifest.Replicas {
+	for _, record := range h.store.listReplicas() {
 		copied := &database{record: record}
 		copied.record.Generation++
 		var machine DetachedMachine
 		hasUncommittedChange := false
-		err := h.databases.checkpointReplica(record, copied, func(applied DetachedMachine) (err error) {
+		err := h.store.checkpointReplica(record, copied, func(applied DetachedMachine) (err error) {
 			machine = applied
 			hasUncommittedChange, err = s.hasUncommittedMembershipChange(record.ID)
 			return err
 		})
 		if err == nil {
 			hasLearner := len(copied.flushed.Learners) > 0 || copied.flushed.Successor != 0 || hasUncommittedChange
-			visit(record.Shard, h.describeLog(record.ID, copied.flushed.Voters), hasLearner, machine)
+			visit(record.Shard, h.store.describeLog(record.ID, copied.flushed.Voters), hasLearner, machine)
 		} else if isDamage(err) {
 			visit(record.Shard, wire.ReplicaLog{ID: record.ID}, false, nil)
 			err = nil
 		}
-		if err := errors.Join(err, h.options.FS.RemoveAll(h.files.getStorePath(copied.record.getDirectoryName()))); err != nil {
+		if err := errors.Join(err, h.options.FS.RemoveAll(h.store.files.getStorePath(copied.record.getDirectoryName()))); err != nil {
 			return err
 		}
 	}
@@ -125,7 +120,7 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 }
 
 func (s *OfflineStore) hasUncommittedMembershipChange(id domain.ReplicaID) (bool, error) {
-	log := s.host.log
+	log := s.host.store.getLog()
 	base, lastIndex := log.GetBounds(id)
 	for index := max(base.Index, log.GetHardState(id).GetCommit()) + 1; index <= lastIndex; index++ {
 		if entries, err := log.GetEntries(id, index, index+1, 0); err != nil || entries[0].GetType() != raftpb.EntryNormal {
@@ -136,26 +131,25 @@ func (s *OfflineStore) hasUncommittedMembershipChange(id domain.ReplicaID) (bool
 }
 
 // GetCatalogVersion returns the newest catalog version that has changed the disk's replicas.
-func (s *OfflineStore) GetCatalogVersion() uint64 { return s.host.manifest.CatalogVersion }
+func (s *OfflineStore) GetCatalogVersion() uint64 { return s.host.store.getCatalogVersion() }
 
 // SetCatalogVersion makes the node ignore the replicas that older catalog versions assign to it.
 func (s *OfflineStore) SetCatalogVersion(version uint64) {
-	s.host.manifest.CatalogVersion = version
-	s.SetValue(manifestKey, codec.Append(nil, &s.host.manifest))
+	s.host.store.setCatalogVersion(version)
+	s.host.store.storeManifest()
 }
 
 // RemoveReplica removes the replica of shard, if there is one. The next start deletes its files.
 func (s *OfflineStore) RemoveReplica(shard domain.ShardID) {
-	if record := s.host.manifest.findReplica(shard); record != nil {
-		s.host.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
-		s.host.recordReplica(replicaRecord{Shard: shard})
+	if record := s.host.store.findReplica(shard); record != nil {
+		s.host.removeReplica(*record)
 	}
 }
 
 // FoundReplica creates a founding replica whose machine has adopted seed. No replica of the disk may have the ID id.
 func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte) error {
 	h := s.host
-	created, err := h.databases.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
+	created, err := h.store.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
 	if err != nil {
 		return err
 	}
@@ -163,15 +157,13 @@ func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, f
 	if err == nil {
 		_, err = machine.AdoptSeed(seed)
 	}
-	h.recordReplica(created.record)
+	h.store.recordReplica(created.record)
 	s.SetValue(storageWitnessesKey, nil) // The recovered cluster may lack those nodes.
-	h.writer.addUpdate(created.buildFirstUpdate())
+	h.store.addUpdate(created.buildFirstUpdate())
 	return errors.Join(err, created.db.Flush(), created.db.Close())
 }
 
 // Commit writes all changes atomically.
 func (s *OfflineStore) Commit() error {
-	batch := s.host.writer.pending
-	s.host.writer.pending = wal.Batch{}
-	return s.host.log.Write(batch)
+	return s.host.store.writePending()
 }

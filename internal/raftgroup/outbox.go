@@ -8,8 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
-	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // outbox sends the Raft messages of a replica, none of them before its term is durable.
@@ -22,18 +20,16 @@ import (
 // request names. A leader may still send entries before it has written them, because after a crash it
 // never leads that term again, and raft counts its own copy only once that is durable.
 type outbox struct {
-	loop     *eventloop.Loop
-	core     *raftCore
-	peers    *peerSet
-	voteGate *voteGate
-	// mark is the disk's, and quorumLatency the latencyComparer's. Both are only read.
-	mark          *witness.DurableLSN
+	loop          *eventloop.Loop
+	core          *raftCore
+	peers         *peerSet
+	voteGate      *voteGate
+	store         *diskStore
 	quorumLatency *time.Duration
 	// storageListsVersion is witnessSelector.version, and only read.
 	storageListsVersion *uint64
 	host                interface {
 		isDiskVerified() bool
-		GetDiskUsage() diskspace.Usage
 	}
 	shouldWithholdEntries func(to domain.ReplicaID, previousIndex uint64) bool
 
@@ -48,7 +44,7 @@ type outbox struct {
 }
 
 func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
-	return peerHeader{Shard: o.core.Shard, From: o.core.ID, To: to, Term: term, Mark: *o.mark}
+	return o.store.newPeerHeader(o.core.database.record, to, term)
 }
 
 // sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
@@ -75,7 +71,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
 	encoded.SenderCommit, encoded.StorageListsVersion = o.core.hardState.GetCommit(), *o.storageListsVersion
-	if usage := o.host.GetDiskUsage(); usage.IsNearFull() {
+	if usage := o.store.space.getUsage(); usage.IsNearFull() {
 		encoded.IsNearFull, encoded.Usage = true, usage
 	}
 	if message.GetType() == raftpb.MsgApp && o.peers.getPeer(to).matchedTerm != message.GetTerm() {

@@ -41,10 +41,10 @@ func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
 func (g *Group) isLaggingForSpace() bool {
 	h := g.host
 	if !h.isVerified || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
-		h.fetcher.space.reservationCount > 0 || len(h.databases.retiring) > 0 || g.receiver.staged != nil || g.receiver.isInstalling {
+		h.fetcher.space.reservationCount > 0 || h.store.hasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
-	return h.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.space.usage.IsNearFloorAppend()
+	return h.store.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.store.space.getUsage().IsNearFloorAppend()
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
@@ -52,13 +52,13 @@ func (g *Group) isLaggingForSpace() bool {
 func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
 	byteCount, _ := g.host.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
 	var ownBytes int64
-	if byteCount == 0 || !g.host.databases.awaitDatabase(task, d, func() error {
+	if byteCount == 0 || !g.store.awaitDatabase(task, d, func() error {
 		ownBytes = d.db.GetDiskUsage()
 		return nil
 	}) {
 		return false
 	}
-	usage := g.host.space.measureUsage(task)
+	usage := g.store.space.measureUsage(task)
 	const minSavedBytes = 256 << 10
 	if usage.IsNearFloorAppend() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
 		usage.HasFreeBytes(byteCount+byteCount/16+getSnapshotFloor(usage, byteCount)-ownBytes) {
@@ -83,18 +83,4 @@ func (g *Group) isDatabaseRedundant(task *eventloop.Task) bool {
 	}
 	return last.Index == g.applied.Index && g.appender.hasFinalPosition() && !g.IsDisputed() && !g.forkDetector.isForked &&
 		g.applied.hasQuorum(func(id domain.ReplicaID) bool { return slices.Contains(holders, id) })
-}
-
-// deleteOutdatedDatabase renames the directory first, so that a crash leaves the manifest's database whole or missing.
-func (s *databaseSet) deleteOutdatedDatabase(task *eventloop.Task, record replicaRecord) {
-	s.waitForRetiredDatabases(task, record.ID)
-	files, placeholder := s.files, &database{record: record}
-	defer s.retireDatabase(placeholder, retention{}) // A deletion of the replica waits for it.
-	s.awaitDatabase(task, placeholder, func() error {
-		path := files.getStorePath(getDirectoryPrefix(record.ID) + "outdated")
-		if err := errors.Join(files.fs.Rename(files.getStorePath(record.getDirectoryName()), path), files.syncDirectory(files.getStorePath(""))); err != nil {
-			return err
-		}
-		return errors.Join(files.fs.RemoveAll(path), files.syncDirectory(files.getStorePath("")))
-	})
 }

@@ -222,12 +222,12 @@ func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
 	c := startCluster(t, 1, Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	node.Crash()
-	detector := &node.host.copyDetector
+	detector := &node.host.store.copyDetector
 	require.NoError(t, node.disk.Link(detector.getMarkerPath(detector.markerName), detector.getMarkerPath("0")))
 	require.NoError(t, syncTree(node.disk, detector.storePath))
 	c.restartNodes(node)
 	var disks []*vfs.MemFS
-	detector = &node.host.copyDetector
+	detector = &node.host.store.copyDetector
 	detector.fs = errorfs.Wrap(detector.fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 		disks = append(disks, node.copyDisk())
 		return nil

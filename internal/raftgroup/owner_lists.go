@@ -90,6 +90,6 @@ func (s *witnessSelector) mergeOwnerLists(lists []ownerList) {
 		}
 	}
 	if isChanged {
-		h.writer.addValue(ownerListsKey, codec.Append(nil, &s.ownerLists))
+		h.store.addValue(ownerListsKey, codec.Append(nil, &s.ownerLists))
 	}
 }

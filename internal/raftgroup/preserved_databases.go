@@ -42,7 +42,7 @@ func (l *alarmList) raiseDisputeAlarm(record replicaRecord, evidence string) {
 
 // moveDivergedDatabase gives a diverged database an unused name. A restart would open it without an
 // error under its old name.
-func (s *databaseSet) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
+func (s *diskStore) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
 	s.waitForRetiredDatabases(task, record.ID)
 	var err error
 	task.RunInBackground(func() {
@@ -57,7 +57,7 @@ func (s *databaseSet) moveDivergedDatabase(task *eventloop.Task, record replicaR
 		err = errors.Join(s.files.fs.Rename(s.files.getStorePath(record.getDirectoryName()), s.files.getStorePath(name)), s.files.syncDirectory(s.files.getStorePath("")))
 	})
 	if err != nil {
-		s.host.reportError(err)
+		s.failures.reportError(err)
 	}
 }
 
@@ -74,6 +74,3 @@ func (f storeFiles) checkpointDisputedDatabase(d *database) error {
 	}
 	return errors.Join(fs.Rename(partialPath, path), f.syncDirectory(f.getStorePath("")))
 }
-
-// IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
-func (g *Group) IsDisputed() bool { return g.host.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }

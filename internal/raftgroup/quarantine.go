@@ -45,11 +45,11 @@ func (h *Host) reportRollback(err error, wasUsed bool) {
 // databases must be closed.
 func (h *Host) replaceDisk() error {
 	fs := h.options.FS
-	if h.log != nil {
+	if h.store.getLog() != nil {
 		h.quarantines.newQuarantines = append(h.quarantines.newQuarantines, h.quarantines.listReplacedQuarantines()...)
 	}
-	for _, record := range h.manifest.Replicas {
-		h.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
+	for _, record := range h.store.listReplicas() {
+		h.store.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
 	}
 	for number := 1; ; number++ {
 		name := fmt.Sprint(quarantinePrefix, number)

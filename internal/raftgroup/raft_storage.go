@@ -52,20 +52,8 @@ func (s raftStorage) findRecipient(index uint64) (recipient domain.NodeID) {
 	return recipient
 }
 
-func getDataSize(entries []*raftpb.Entry) (size int) {
-	for _, entry := range entries {
-		size += len(entry.Data)
-	}
-	return size
-}
-
 func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.group.host.log.GetEntries(s.group.ID, low, high, maxBytes)
-	if _, lastIndex, isValid := s.group.truncator.retained.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
-		if entries, err = s.group.truncator.retained.log.GetEntries(s.group.ID, low, min(high, lastIndex+1), maxBytes); err != nil {
-			err = raft.ErrCompacted
-		}
-	}
+	entries, err := s.group.truncator.retained.getEntries(low, high, maxBytes)
 	switch {
 	case err == nil || errors.Is(err, raft.ErrCompacted):
 		return entries, err
@@ -83,15 +71,11 @@ func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, e
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
-	term, err := s.group.host.log.GetTerm(s.group.ID, index)
-	if _, _, isValid := s.group.truncator.retained.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
-		return s.group.truncator.retained.log.GetTerm(s.group.ID, index)
-	}
-	return term, err
+	return s.group.truncator.retained.getTerm(index)
 }
 
 func (s raftStorage) LastIndex() (uint64, error) {
-	_, lastIndex := s.group.host.log.GetBounds(s.group.ID)
+	_, lastIndex := s.group.store.getLog().GetBounds(s.group.ID)
 	return lastIndex, nil
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
-func (n *testNode) getGeneration() uint64 { return n.host.manifest.findReplica(testShard).Generation }
+func (n *testNode) getGeneration() uint64 { return n.host.store.findReplica(testShard).Generation }
 
 // newOptionsWithoutCompactions keeps Pebble from replacing the file that a test has selected.
 func newOptionsWithoutCompactions(domain.ShardID) *engine.Options {
@@ -144,7 +144,7 @@ func TestMissingLogOfARetiredDatabaseCostsNoDisk(t *testing.T) {
 		c, _, followers := startFilledCluster(t, 3, Options{})
 		victim := followers[0]
 		victim.Run(func() {
-			databases, opened := &victim.host.databases, &database{record: replicaRecord{Shard: testShard + 1}}
+			databases, opened := victim.host.store, &database{record: replicaRecord{Shard: testShard + 1}}
 			databases.useDatabase(opened, func() error { return errLogRolledBack }, func(err error) { require.ErrorIs(t, err, errLogRolledBack) })
 			if isRetired {
 				databases.retireDatabase(opened, retention{})

@@ -2,9 +2,11 @@ package raftgroup
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -54,16 +56,10 @@ type rebuild struct {
 // rebuilder owns the rebuilds of a node.
 type rebuilder struct {
 	loop      *eventloop.Loop
-	databases *databaseSet
+	store     *diskStore
 	fetcher   *snapshotFetcher
-	writer    *logWriter
-	alarms    *alarmList
 	suspicion *suspicion
-	// manifest is only read.
-	manifest *manifest
-	host     interface {
-		getLog() *wal.Log
-		recordReplica(record replicaRecord)
+	host      interface {
 		addGroup(opened *database) error
 		FindGroup(shard domain.ShardID) *Group
 		wakeLifecycle()
@@ -95,7 +91,7 @@ func (b *rebuilder) reportCause(shard domain.ShardID, cause error) {
 	if errors.Is(cause, errDiverged) {
 		kind = cluster.AlarmDiverged
 	}
-	b.alarms.raiseAlarm(shard, kind, cause.Error())
+	b.store.alarms.raiseAlarm(shard, kind, cause.Error())
 }
 
 func (b *rebuilder) findRebuild(shard domain.ShardID) *rebuild {
@@ -124,18 +120,18 @@ func (b *rebuilder) offerRebuildSource(message *raftMessage) {
 
 func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 	b := r.rebuilder
-	task.Wait(b.writer.addCallback) // The stopped group's last writes may include a snapshot.
-	record := *b.manifest.findReplica(r.shard)
+	task.Wait(b.store.addCallback) // The stopped group's last writes may include a snapshot.
+	record := *b.store.findReplica(r.shard)
 	if errors.Is(r.cause, errDiverged) {
-		b.databases.moveDivergedDatabase(task, record)
+		b.store.moveDivergedDatabase(task, record)
 		r.isPreserving = false
 	} else if errors.Is(r.cause, errOutdated) {
-		b.databases.deleteOutdatedDatabase(task, record)
+		b.store.deleteOutdatedDatabase(task, record)
 	}
 	record.Generation++
 	for ; ; task.Sleep(rebuildRetryInterval) {
 		// An incomplete snapshot or an earlier attempt may still use the directory.
-		b.databases.waitForRetiredDatabases(task, r.id)
+		b.store.waitForRetiredDatabases(task, r.id)
 		if r.fetched = r.reopenDatabase(task); r.fetched != nil {
 			b.host.wakeLifecycle()
 			return
@@ -157,7 +153,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 		r.staleSource = source
 		duration := b.loop.GetTime() - startTime
 		b.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
-		b.databases.retireDatabase(fetched, retention{shouldDelete: true})
+		b.store.retireDatabase(fetched, retention{shouldDelete: true})
 		delete(b.reopened, r.shard) // This peer cannot replace the old database.
 		task.Sleep(time.Second + staleSnapshotDelayFactor*duration)
 	}
@@ -168,7 +164,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 // entry qualifies only with a higher term, which shows that a leader has overwritten that entry.
 // The log of an empty or a forked replica starts at index zero, and only the term counts.
 func (r *rebuild) isRecentEnough(copied *appliedState) bool {
-	lastLost, _ := r.rebuilder.host.getLog().GetBounds(r.id)
+	lastLost, _ := r.rebuilder.store.getLog().GetBounds(r.id)
 	if damaged, ok := errors.AsType[*wal.EntryError](r.cause); ok && damaged.Index > lastLost.Index {
 		lastLost = damaged.Position
 	}
@@ -178,14 +174,14 @@ func (r *rebuild) isRecentEnough(copied *appliedState) bool {
 // canCatchUpAfterFork reports whether a forked replica may take any copy from a source whose log ends in sourceLogTerm.
 // That source has the missing entries, but may need this replica to commit them.
 func (r *rebuild) canCatchUpAfterFork(sourceLogTerm uint64) bool {
-	lastLost, _ := r.rebuilder.host.getLog().GetBounds(r.id)
+	lastLost, _ := r.rebuilder.store.getLog().GetBounds(r.id)
 	return lastLost.Index == 0 && lastLost.Term > 0 && sourceLogTerm > lastLost.Term && r.rebuilder.loop.IsVersionActive(codec.Version4)
 }
 
 // guardVotes makes a replica with such a copy vote only for the logs that have a term after the fork.
 func (r *rebuild) guardVotes(copied *appliedState) {
 	b := r.rebuilder
-	lastLost, _ := b.host.getLog().GetBounds(r.id)
+	lastLost, _ := b.store.getLog().GetBounds(r.id)
 	if lastLost.Index > 0 || lastLost.Term < max(copied.Term, 1) {
 		return
 	}
@@ -205,7 +201,7 @@ func (r *rebuild) stopRebuild() {
 	b.rebuilds = slices.DeleteFunc(slices.Clone(b.rebuilds), func(other *rebuild) bool { return other == r })
 	r.task.Cancel()
 	if r.fetched != nil {
-		b.databases.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
+		b.store.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
 	}
 }
 
@@ -217,20 +213,20 @@ func (r *rebuild) installReplacement(task *eventloop.Task) error {
 	position := wal.Position{Index: fetched.flushed.Index, Term: fetched.flushed.Term}
 	update := wal.Update{Replica: r.id}
 	// As in Raft's own snapshots: no entry after position can be committed if the log lacks position.
-	if term, err := b.host.getLog().GetTerm(r.id, position.Index); err != nil || term != position.Term {
-		update.Reset, update.HardState = &position, b.host.getLog().GetHardState(r.id)
+	if term, err := b.store.getLog().GetTerm(r.id, position.Index); err != nil || term != position.Term {
+		update.Reset, update.HardState = &position, b.store.getLog().GetHardState(r.id)
 		if update.HardState.GetTerm() < position.Term {
 			update.HardState = &raftpb.HardState{Term: new(position.Term)}
 		}
 		update.HardState.Commit = new(position.Index)
 	}
 	r.guardVotes(&fetched.flushed)
-	b.host.recordReplica(fetched.record)
-	b.writer.addUpdate(update)
-	task.Wait(b.writer.addCallback)
+	b.store.recordReplica(fetched.record)
+	b.store.addUpdate(update)
+	task.Wait(b.store.addCallback)
 	b.loop.Logger.Info("rebuilt replica", "shard", r.shard, "index", position.Index)
 	b.loop.StartTask(func(task *eventloop.Task) { r.resolveAlarms(task, fetched) })
-	if err := errors.Join(b.databases.removeDatabases(task, r.id, fetched.record.getDirectoryName()), b.host.addGroup(fetched)); err != nil {
+	if err := errors.Join(b.store.removeDatabases(task, r.id, fetched.record.getDirectoryName()), b.host.addGroup(fetched)); err != nil {
 		return err
 	}
 	if group := b.host.FindGroup(r.shard); group != nil && r.source != 0 && r.sourceTerm == position.Term {
@@ -248,6 +244,53 @@ func (r *rebuild) resolveAlarms(task *eventloop.Task, installed *database) {
 		task.Sleep(minChecksumPollInterval)
 	}
 	if b.findRebuild(r.shard) == nil {
-		b.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
+		b.store.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
 	}
+}
+
+// reopenInterval is the time between two calls of reopenDatabase while the rebuild has no source.
+const reopenInterval = time.Second
+
+// reopenDatabase returns the replica's old database if the read that stopped it now succeeds, and otherwise
+// nil. A database that has failed twice is reopened only while no peer can replace it.
+func (r *rebuild) reopenDatabase(task *eventloop.Task) (reopened *database) {
+	b := r.rebuilder
+	opened := &database{record: r.damaged}
+	if (r.source == 0 && b.loop.GetTime() < r.nextReopenTime) || (r.source != 0 && b.reopened[r.shard] == r.damaged) {
+		return nil
+	}
+	defer func() {
+		if r.nextReopenTime = b.loop.GetTime() + reopenInterval; reopened == nil {
+			b.store.retireDatabase(opened, retention{})
+		}
+	}()
+	if !r.repeatFailedRead(task) || !b.store.awaitDatabase(task, opened, func() error { return b.store.loadDatabase(opened) }) {
+		return nil
+	}
+	b.loop.Logger.Warn("a failed read has succeeded again; the replica keeps its database", "shard", r.shard)
+	b.reopened[r.shard] = r.damaged
+	return opened
+}
+
+// repeatFailedRead reports whether the cause of the rebuild is a read that no longer fails.
+func (r *rebuild) repeatFailedRead(task *eventloop.Task) (isReadable bool) {
+	fs, log := r.rebuilder.store.files.fs, r.rebuilder.store.getLog()
+	if entry, ok := errors.AsType[*wal.EntryError](r.cause); ok {
+		_, err := log.GetEntries(r.id, entry.Index, entry.Index+1, 0)
+		return err == nil
+	}
+	if failed, ok := errors.AsType[*readError](r.cause); ok {
+		// Any other error, such as that of a directory or of a file that a compaction has deleted, is left to the open.
+		task.RunInBackground(func() { isReadable = !isMediaError(readWholeFile(fs, failed.path)) })
+	}
+	return isReadable
+}
+
+func readWholeFile(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, file)
+	return errors.Join(err, file.Close())
 }

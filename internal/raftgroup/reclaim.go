@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -28,8 +27,7 @@ const (
 // reclaimer compacts the database of one group.
 type reclaimer struct {
 	loop       *eventloop.Loop
-	space      *diskspace.Usage
-	databases  *databaseSet
+	store      *diskStore
 	hasGarbage bool
 	// cancelReclaim is nil unless a compaction is running.
 	cancelReclaim                   context.CancelFunc
@@ -38,16 +36,13 @@ type reclaimer struct {
 	retryTime time.Duration
 }
 
-// ReportGarbage tells the group that an applied entry has deleted data from its database.
-func (g *Group) ReportGarbage() { g.reclaimer.hasGarbage = true }
-
 func (r *reclaimer) shouldReclaimSpace(applyTime time.Duration) bool {
 	now := r.loop.GetTime()
 	delay := now - r.reclaimEndTime
-	if r.space.IsNearFull() {
+	if r.store.space.getUsage().IsNearFull() {
 		return (r.hasGarbage || delay >= nearFullReclaimInterval) && delay >= nearFullReclaimDelayFactor*r.reclaimDuration
 	}
-	if r.space.IsLowOnSpace() {
+	if r.store.space.getUsage().IsLowOnSpace() {
 		return r.hasGarbage && delay >= lowSpaceReclaimDelayFactor*r.reclaimDuration
 	}
 	return r.hasGarbage && now-applyTime >= reclaimIdleTime && delay >= idleReclaimDelayFactor*r.reclaimDuration
@@ -61,7 +56,7 @@ func (r *reclaimer) reclaimSpace(d *database, applyTime time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.hasGarbage, r.cancelReclaim = false, cancel
 	db, startTime, lacksSpace := d.db, r.loop.GetTime(), false
-	r.databases.useDatabase(d, func() error {
+	r.store.useDatabase(d, func() error {
 		// Every key starts with a table's byte, which is below 0xff.
 		err := db.Compact(ctx, []byte{0}, []byte{0xff})
 		if lacksSpace = errors.Is(err, engine.ErrNoSpace); lacksSpace || ctx.Err() != nil {
@@ -82,3 +77,9 @@ func (r *reclaimer) stopCompaction() {
 		r.cancelReclaim()
 	}
 }
+
+// newReclaimer returns the reclaimer for the successive databases of one replica.
+func (s *diskStore) newReclaimer() *reclaimer { return &reclaimer{loop: s.loop, store: s} }
+
+// ReportGarbage records that an applied entry has deleted data.
+func (r *reclaimer) ReportGarbage() { r.hasGarbage = true }

@@ -4,14 +4,9 @@ import (
 	"encoding/json"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/storage/wal"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // replicaSpecification describes a replica to create. One without founders starts empty and
@@ -29,24 +24,15 @@ type replicaSpecification struct {
 // take a task run only in Host.runLifecycle.
 type reconciler struct {
 	loop         *eventloop.Loop
-	files        storeFiles
-	databases    *databaseSet
-	writer       *logWriter
+	store        *diskStore
 	rebuilder    *rebuilder
 	forkArchiver *forkArchiver
 	quarantines  *quarantineList
-	alarms       *alarmList
 	suspicion    *suspicion
-	manifest     *manifest
-	space        *spaceMonitor
-	// mark is the disk's, and only read.
-	mark *witness.DurableLSN
-	host interface {
-		getLog() *wal.Log
-		describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog
+	host         interface {
 		readRecoveries() ([]cluster.Recovery, error)
 		SetValue(key string, value []byte, done func())
-		recordReplica(record replicaRecord)
+		removeReplica(record replicaRecord)
 		FindGroup(shard domain.ShardID) *Group
 		ListGroups() []*Group
 		addGroup(opened *database) error
@@ -61,8 +47,8 @@ type reconciler struct {
 }
 
 func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
-	if specification := c.bootstrap; specification != nil && c.manifest.CatalogVersion == 0 && len(c.manifest.Replicas) == 0 {
-		if task.RunInBackground(func() { err = c.files.checkNoQuarantine() }); err != nil {
+	if specification := c.bootstrap; specification != nil && c.store.getCatalogVersion() == 0 && len(c.store.listReplicas()) == 0 {
+		if task.RunInBackground(func() { err = c.store.files.checkNoQuarantine() }); err != nil {
 			return err
 		}
 		if err = c.createReplica(task, *specification); err != nil {
@@ -81,7 +67,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 		return err
 	}
 	state := c.desiredState
-	if state == nil || state.Version == 0 || state.Version < c.manifest.CatalogVersion {
+	if state == nil || state.Version == 0 || state.Version < c.store.getCatalogVersion() {
 		c.suspicion.noteReconciledState(0) // That version assigns no replica.
 		return nil
 	}
@@ -92,7 +78,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 	if err := c.followRecoveries(task, state, assigned); err != nil {
 		return err
 	}
-	for _, record := range slices.Clone(c.manifest.Replicas) {
+	for _, record := range c.store.listReplicas() {
 		if state.FindRecovery(record.Shard) != nil {
 			continue // followRecoveries still needs it.
 		}
@@ -100,7 +86,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 			continue // state has never created the shard, so it is from a fork of the catalog.
 		}
 		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && c.canDeleteReplica(task, state.FindShard(record.Shard)) {
-			c.manifest.CatalogVersion = state.Version
+			c.store.setCatalogVersion(state.Version)
 			if state.FindShard(record.Shard) == nil {
 				if err := c.preserveUndrainedReplica(task, record); err != nil {
 					return err
@@ -112,8 +98,8 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 		}
 	}
 	for _, specification := range assigned {
-		if c.manifest.findReplica(specification.shard) == nil && !c.host.isStopping() {
-			c.manifest.CatalogVersion = state.Version
+		if c.store.findReplica(specification.shard) == nil && !c.host.isStopping() {
+			c.store.setCatalogVersion(state.Version)
 			if err = c.createReplica(task, specification); err != nil {
 				return err
 			}
@@ -132,7 +118,7 @@ func (c *reconciler) listAssignedReplicas(state *cluster.State) (assigned []repl
 			if replica.ID.GetNode() != c.loop.ID {
 				continue
 			}
-			if replica.Disk != c.mark.Disk {
+			if replica.Disk != c.store.getDurableLSN().Disk {
 				hasFormerReplicas = true
 				continue
 			}
@@ -159,7 +145,7 @@ func (c *reconciler) createReplica(task *eventloop.Task, specification replicaSp
 		applied = appliedState{Index: 1, Term: 1, Voters: specification.founders}
 	}
 	var created *database
-	if task.RunInBackground(func() { created, err = c.databases.createDatabase(record, applied, specification.seed) }); err != nil {
+	if task.RunInBackground(func() { created, err = c.store.createDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
 	c.suspicion.noteCreatedReplica(record, len(specification.founders) > 0)
@@ -168,34 +154,18 @@ func (c *reconciler) createReplica(task *eventloop.Task, specification replicaSp
 
 // startCreatedReplica commits a new replica, whose log starts after the state of its flushed database.
 func (c *reconciler) startCreatedReplica(task *eventloop.Task, created *database) error {
-	c.host.recordReplica(created.record)
-	c.writer.addUpdate(created.buildFirstUpdate())
-	task.Wait(c.writer.addCallback)
+	c.store.recordReplica(created.record)
+	c.store.addUpdate(created.buildFirstUpdate())
+	task.Wait(c.store.addCallback)
 	c.loop.Logger.Info("created replica", "shard", created.record.Shard, "is_founder", created.flushed.Index > 0)
 	return c.host.addGroup(created)
 }
 
-func (d *database) buildFirstUpdate() wal.Update {
-	return wal.Update{
-		Replica:   d.record.ID,
-		Reset:     &wal.Position{Index: d.flushed.Index, Term: d.flushed.Term},
-		HardState: &raftpb.HardState{Term: new(d.flushed.Term), Commit: new(d.flushed.Index)},
-	}
-}
-
 func (c *reconciler) deleteReplica(task *eventloop.Task, record replicaRecord) error {
 	c.host.stopReplicaForDeletion(task, record.Shard)
-	c.host.recordReplica(replicaRecord{Shard: record.Shard})
-	c.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
-	task.Wait(c.writer.addCallback)
+	c.host.removeReplica(record)
+	task.Wait(c.store.addCallback)
 	c.loop.Logger.Info("deleted replica", "shard", record.Shard)
-	c.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
-	return c.databases.removeDatabases(task, record.ID)
-}
-
-// removeDatabases deletes the directories of the stopped replica id that are not in keep.
-func (s *databaseSet) removeDatabases(task *eventloop.Task, id domain.ReplicaID, keep ...string) (err error) {
-	s.waitForRetiredDatabases(task, id)
-	task.RunInBackground(func() { err = s.files.removeDirectories(s.files.getStorePath(""), getDirectoryPrefix(id), keep) })
-	return err
+	c.store.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
+	return c.store.removeDatabases(task, record.ID)
 }

@@ -120,13 +120,13 @@ func (r *RecordRepairer) StartRepairs() {
 				hasFailed = hasFailed || state != repairFinished
 			}
 			if r.isFlushDue {
-				r.isFlushDue = !h.databases.awaitDatabase(task, d, d.db.Flush)
+				r.isFlushDue = !h.store.awaitDatabase(task, d, d.db.Flush)
 			}
 			if hasFailed {
 				task.Sleep(repairRetryInterval)
 			}
 		}
-		h.alarms.resolveAlarms(r.group.Shard, cluster.AlarmAlteredValue)
+		h.store.alarms.resolveAlarms(r.group.Shard, cluster.AlarmAlteredValue)
 		r.isRunning = false
 	})
 }
@@ -140,7 +140,7 @@ func (r *RecordRepairer) scanRecords(task *eventloop.Task) bool {
 		cursor, err = view.visitRecords(cursor, recordScanBytes, func(_, _ []byte) error { return nil })
 		return err
 	}
-	for r.group.host.databases.awaitDatabase(task, r.database, scanStep) {
+	for r.group.store.awaitDatabase(task, r.database, scanStep) {
 		if len(cursor) == 0 {
 			return true
 		}
@@ -191,10 +191,10 @@ func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairSt
 // raiseAlarm logs only the start of the alarm, since a repair that fails is repeated.
 func (r *RecordRepairer) raiseAlarm(description string) {
 	g := r.group
-	if !g.host.alarms.isActive(g.Shard, cluster.AlarmAlteredValue) {
+	if !g.store.alarms.isActive(g.Shard, cluster.AlarmAlteredValue) {
 		g.loop.Logger.Error("a value is altered; it will be fetched from another replica", "shard", g.Shard, "error", description)
 	}
-	g.host.alarms.raiseAlarm(g.Shard, cluster.AlarmAlteredValue, description)
+	g.store.alarms.raiseAlarm(g.Shard, cluster.AlarmAlteredValue, description)
 }
 
 // runBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
@@ -211,7 +211,7 @@ func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() err
 	for g.applier.isApplying && !r.database.isRetired() {
 		task.Sleep(time.Millisecond)
 	}
-	return g.host.databases.awaitDatabase(task, r.database, work)
+	return g.store.awaitDatabase(task, r.database, work)
 }
 
 type recordFetchResult struct {

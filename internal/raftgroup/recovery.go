@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -21,28 +20,13 @@ const recoveriesKey = "replication/recoveries"
 // losslessRevisionKey holds, in decimal, the Recovery.Revision of the last catalog's plan if that has lost no key.
 const losslessRevisionKey = "replication/lossless-revision"
 
-// DetachedMachine is a state machine without a group. It runs in the background only.
-type DetachedMachine interface {
-	Applier
-	// HasStoredSpans is false once the shard has passed all its keys on.
-	HasStoredSpans() bool
-	// AdoptSeed makes the state the first one of a group that is founded with seed.
-	AdoptSeed(seed []byte) (hasDeletedKeys bool, err error)
-}
-
 // DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while
 // RequiredLogs keeps a majority of them from electing a leader.
 func (g *Group) DescribeLog() wire.ReplicaLog {
 	if !g.hasRequiredLog() || g.isSuspectWithRequiredLog() {
-		return g.host.describeLog(g.ID, nil)
+		return g.store.describeLog(g.ID, nil)
 	}
-	return g.host.describeLog(g.ID, g.applied.Voters)
-}
-
-func (h *Host) describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog {
-	_, lastIndex := h.log.GetBounds(id)
-	lastTerm, _ := h.log.GetTerm(id, lastIndex) // fails only for an index outside the bounds
-	return wire.ReplicaLog{ID: id, LastIndex: lastIndex, LastTerm: lastTerm, Voters: voters}
+	return g.store.describeLog(g.ID, g.applied.Voters)
 }
 
 // stopReplacedReplicas must run in the same event in which the node learns of a recovery or opens a replica.
@@ -69,16 +53,16 @@ func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
 // that data, so that another recovery can use it; but see canYieldSpace. It is then preserved if it may have later writes, and else deleted.
 func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	c.storeRecoveries(task, state.Recoveries)
-	for _, listed := range slices.Clone(c.manifest.Replicas) {
+	for _, listed := range c.store.listReplicas() {
 		recovery := state.FindRecovery(listed.Shard)
 		if recovery == nil || c.host.isStopping() {
 			continue
 		}
 		c.host.stopReplicaForDeletion(task, listed.Shard)
-		task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
-		c.databases.waitForRetiredDatabases(task, listed.ID)
-		record := *c.manifest.findReplica(listed.Shard)
-		c.manifest.CatalogVersion = state.Version
+		task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
+		c.store.waitForRetiredDatabases(task, listed.ID)
+		record := *c.store.findReplica(listed.Shard)
+		c.store.setCatalogVersion(state.Version)
 		isSource := record.ID == recovery.Source && !c.mayOutvoteFounder(state, recovery) || c.canReplaceSource(recovery, record.ID)
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
@@ -95,7 +79,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 				c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 				continue
 			}
-		} else if c.manifest.findReplica(recovery.Successor) == nil {
+		} else if c.store.findReplica(recovery.Successor) == nil {
 			err = c.createSuccessor(task, record, assigned[index], recovery.Revision)
 		}
 		if err != nil {
@@ -121,7 +105,7 @@ func hasEarlierRecovery(state *cluster.State, last *cluster.Recovery) bool {
 // successor with the selected log. A later term of the replaced shard would win against the successor's own writes.
 func (c *reconciler) mayOutvoteFounder(state *cluster.State, recovery *cluster.Recovery) bool {
 	selected, successor := wire.ReplicaLog{LastTerm: recovery.SourceTerm, LastIndex: recovery.SourceIndex}, state.FindShard(recovery.Successor)
-	return successor != nil && selected.LastIndex > 0 && wire.CompareLogs(c.host.describeLog(recovery.Source, nil), selected) > 0 &&
+	return successor != nil && selected.LastIndex > 0 && wire.CompareLogs(c.store.describeLog(recovery.Source, nil), selected) > 0 &&
 		slices.ContainsFunc(successor.Founders, func(id domain.ReplicaID) bool {
 			return id.GetNode() != c.loop.ID && slices.Contains(recovery.Nodes, id.GetNode())
 		})
@@ -129,24 +113,24 @@ func (c *reconciler) mayOutvoteFounder(state *cluster.State, recovery *cluster.R
 
 // canReplaceSource reports whether the replaced replica id has the source's log, and the node has no empty successor.
 func (c *reconciler) canReplaceSource(recovery *cluster.Recovery, id domain.ReplicaID) bool {
-	if successor := c.manifest.findReplica(recovery.Successor); successor != nil && c.host.describeLog(successor.ID, nil).LastIndex == 0 {
+	if successor := c.store.findReplica(recovery.Successor); successor != nil && c.store.describeLog(successor.ID, nil).LastIndex == 0 {
 		return false
 	}
-	last := c.host.describeLog(id, nil)
+	last := c.store.describeLog(id, nil)
 	return last.LastIndex > 0 && last.LastIndex == recovery.SourceIndex && last.LastTerm == recovery.SourceTerm
 }
 
 // isSourcePrefix reports whether the log of the replaced replica id is known to be a prefix of the source's: both end in
 // one term, or it was committed before the source's last term.
 func (c *reconciler) isSourcePrefix(recovery *cluster.Recovery, id domain.ReplicaID) bool {
-	last := c.host.describeLog(id, nil)
-	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.host.getLog().GetHardState(id).GetCommit()
+	last := c.store.describeLog(id, nil)
+	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.store.getLog().GetHardState(id).GetCommit()
 	return last.LastIndex <= recovery.SourceIndex && (last.LastTerm == recovery.SourceTerm || isCommitted)
 }
 
 // compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless isSourcePrefix.
 func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
-	last, successor := c.host.describeLog(id, nil), state.FindShard(recovery.Successor)
+	last, successor := c.store.describeLog(id, nil), state.FindShard(recovery.Successor)
 	if failpoint.IsEnabled("recovery-from-a-survivor-deletes-later-entries") && recovery.Source != 0 {
 		return deletionReply{IsRedundant: true}
 	}
@@ -204,7 +188,7 @@ func (s *OfflineStore) SetLosslessRecovery(revision domain.Revision, isLossless 
 }
 
 func (c *reconciler) isLosslessRecovery(revision domain.Revision) bool {
-	return string(c.host.getLog().GetValue(losslessRevisionKey)) == fmt.Sprint(revision)
+	return string(c.store.getLog().GetValue(losslessRevisionKey)) == fmt.Sprint(revision)
 }
 
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
@@ -213,18 +197,17 @@ func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord,
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
 	hasDeletedKeys := false
 	task.RunInBackground(func() {
-		err = c.databases.checkpointReplica(source, created, func(machine DetachedMachine) (err error) {
+		err = c.store.checkpointReplica(source, created, func(machine DetachedMachine) (err error) {
 			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
-			db := created.db
 			hasDeletedKeys, err = machine.AdoptSeed(specification.seed)
-			return errors.Join(err, db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
+			return errors.Join(err, created.setInitialState(applied, specification.seed))
 		})
 	})
 	if err == nil && hasDeletedKeys && !c.isLosslessRecovery(revision) {
 		err = c.forkArchiver.preserveReplacedReplica(task, source)
 	}
 	if err == nil {
-		task.RunInBackground(func() { err = c.databases.reopenCheckpoint(created) })
+		task.RunInBackground(func() { err = c.store.reopenCheckpoint(created) })
 	}
 	if isDamage(err) {
 		c.loop.Logger.Error("the source of a recovery is damaged; recover the successor without it", "shard", specification.shard, "error", err)
@@ -233,39 +216,4 @@ func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord,
 		return err
 	}
 	return c.startCreatedReplica(task, created)
-}
-
-// checkpointReplica creates the files of target, with the state of the stopped replica source at the end of its log,
-// as changed by edit. The two share their tables through hard links, and the state of source does not change.
-func (s *databaseSet) checkpointReplica(source replicaRecord, target *database, edit func(DetachedMachine) error) error {
-	opened, err := s.openDatabase(source)
-	if err != nil {
-		return err
-	}
-	path := s.files.getStorePath(target.record.getDirectoryName())
-	if err := errors.Join(s.files.fs.RemoveAll(path), opened.db.CreateCheckpoint(path), opened.db.Close()); err != nil {
-		return err
-	}
-	if err := s.reopenCheckpoint(target); err != nil {
-		return err
-	}
-	machine, err := s.options.OpenDetachedMachine(source.Shard, target.db, target.seed)
-	if err == nil {
-		target.flushed, err = s.applyLog(source.ID, target.db, machine, target.flushed)
-	}
-	if err == nil {
-		err = edit(machine)
-	}
-	return errors.Join(err, target.db.Flush(), target.db.Close(), target.getDamage())
-}
-
-func (s *databaseSet) reopenCheckpoint(copied *database) error {
-	copied.flushed = appliedState{} // Decoding keeps the fields that a record omits.
-	if err := s.openPebble(copied, modeReadWrite); err != nil {
-		return err
-	}
-	if err := copied.loadState(); err != nil {
-		return errors.Join(err, copied.db.Close())
-	}
-	return nil
 }

@@ -34,8 +34,8 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	}
 	hasEnded := func() bool {
 		group := node.host.FindGroup(successorShard)
-		names, _ := node.host.files.listNames(node.host.files.getStorePath(""), replicaPrefix)
-		return group != nil && group.IsLeader() && len(node.host.manifest.Replicas) == 1 && len(names) == 1
+		names, _ := node.host.store.files.listNames(node.host.store.files.getStorePath(""), replicaPrefix)
+		return group != nil && group.IsLeader() && len(node.host.store.listReplicas()) == 1 && len(names) == 1
 	}
 	node.Run(func() { node.host.Reconcile(state) })
 	require.Nil(t, node.getGroup(), "a replaced replica must stop at once")
@@ -49,7 +49,7 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	c.waitUntil("the recovery has ended", hasEnded)
 
 	db := node.host.FindGroup(successorShard).database.db
-	forks, err := node.host.files.listNames(testDirectory, forkPrefix)
+	forks, err := node.host.store.files.listNames(testDirectory, forkPrefix)
 	require.NoError(t, err)
 	require.Equal(t, isSource, len(forks) == 0)
 	if !isSource {
@@ -85,7 +85,7 @@ func TestReplacedReplicaStaysUntilTheSuccessorHasData(t *testing.T) {
 	}
 	node.Run(func() { node.host.Reconcile(state) })
 	c.RunFor(5 * deletionQueryTimeout)
-	require.NotNil(t, node.host.manifest.findReplica(testShard))
+	require.NotNil(t, node.host.store.findReplica(testShard))
 }
 
 func TestSourceWithLaterEntriesFoundsTheSuccessorOnlyAlone(t *testing.T) {
@@ -119,8 +119,8 @@ func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
 	node.Run(func() {
 		node.host.Reconcile(&cluster.State{Version: 1, Recoveries: []cluster.Recovery{{Shard: testShard}}})
 	})
-	c.waitUntil("the replica has left the store", func() bool { return len(node.host.manifest.Replicas) == 0 })
-	forks, err := node.host.files.listNames(testDirectory, forkPrefix)
+	c.waitUntil("the replica has left the store", func() bool { return len(node.host.store.listReplicas()) == 0 })
+	forks, err := node.host.store.files.listNames(testDirectory, forkPrefix)
 	require.NoError(t, err)
 	require.Len(t, forks, 1)
 	file, err := node.disk.Open(node.disk.PathJoin(testDirectory, forks[0], "log-entries"))

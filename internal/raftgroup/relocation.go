@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,20 +24,19 @@ type relocator struct {
 // relocateEntries handles at most one replica, because it reads the entries on the loop.
 func (r *relocator) relocateEntries() {
 	h := r.host
-	if r.isActive || h.log.GetSize() <= h.getLaggingLogBytes() {
+	if r.isActive || h.store.getLog().GetSize() <= h.store.getLaggingLogBytes() {
 		return
 	}
 	r.isActive = true
 	// No write is in progress during a callback. The copies precede the pending updates, which may replace them.
-	h.writer.addCallback(func() {
-		for _, record := range h.manifest.Replicas {
+	h.store.addCallback(func() {
+		for _, record := range h.store.listReplicas() {
 			if entries := r.readStalledEntries(record); len(entries) > 0 {
-				h.writer.pending.Updates = slices.Insert(h.writer.pending.Updates, 0, wal.Update{Replica: record.ID, Entries: entries})
-				h.writer.advanceSequence()
+				h.store.rewriteEntries(record.ID, entries)
 				break
 			}
 		}
-		h.writer.addCallback(func() { r.isActive = false })
+		h.store.addCallback(func() { r.isActive = false })
 	})
 }
 
@@ -47,7 +45,7 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	group, rebuilding := h.FindGroup(record.Shard), h.rebuilder.findRebuild(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
 	canArchive := h.isVerified && rebuilding != nil && rebuilding.fetched == nil
-	oldIndex := h.log.GetRetentionIndex(record.ID, h.getLaggingLogBytes())
+	oldIndex := h.store.getLog().GetRetentionIndex(record.ID, h.store.getLaggingLogBytes())
 	// An entry that is known to be committed is released once it has been applied.
 	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())
 	if (!canArchive && !isStalled) || oldIndex == 0 {
@@ -55,18 +53,18 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	}
 	// A replica with a database has truncated all but its uncommitted entries. One without may have
 	// many, of which any source of a rebuild is likely to lack only the newest.
-	start := h.log.FindSuffix(record.ID, maxRelocatedBytes)
+	start := h.store.getLog().FindSuffix(record.ID, maxRelocatedBytes)
 	if canArchive {
-		start = h.log.FindSuffix(record.ID, max(h.getMaxLogBytes()/32, 1<<20))
-		h.log.Archive(record.ID, start-1)
+		start = h.store.getLog().FindSuffix(record.ID, max(h.store.getMaxLogBytes()/32, 1<<20))
+		h.store.getLog().Archive(record.ID, start-1)
 	}
-	base, lastIndex := h.log.GetBounds(record.ID)
+	base, lastIndex := h.store.getLog().GetBounds(record.ID)
 	if start > base.Index+1 {
 		return nil
 	}
-	entries, err := h.log.GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
+	entries, err := h.store.getLog().GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
 	if damaged, ok := errors.AsType[*wal.EntryError](err); ok && canArchive {
-		h.log.Archive(record.ID, damaged.Index)
+		h.store.getLog().Archive(record.ID, damaged.Index)
 	}
 	return entries
 }

@@ -76,7 +76,7 @@ func (h *Host) ListRemovedShardDirectories() []string {
 // listDrainedReplicas returns nil if the record is missing or unreadable.
 func (c *reconciler) listDrainedReplicas() []drainedReplica {
 	var list drainedReplicaList
-	if codec.Decode(c.host.getLog().GetValue(drainedReplicasKey), &list) != nil {
+	if codec.Decode(c.store.getLog().GetValue(drainedReplicasKey), &list) != nil {
 		return nil
 	}
 	return list.Replicas
@@ -103,10 +103,10 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 		}
 	}
 	c.host.stopReplicaForDeletion(task, record.Shard)
-	task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
-	c.databases.waitForRetiredDatabases(task, record.ID)
-	record = *c.manifest.findReplica(record.Shard)
-	log := c.host.describeLog(record.ID, nil)
+	task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
+	c.store.waitForRetiredDatabases(task, record.ID)
+	record = *c.store.findReplica(record.Shard)
+	log := c.store.describeLog(record.ID, nil)
 	if log.LastIndex == 0 {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 	case isDrained:
 		earlier := c.listDrainedReplicas()
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
-		c.writer.addValue(drainedReplicasKey, codec.Append(nil, &list))
+		c.store.addValue(drainedReplicasKey, codec.Append(nil, &list))
 	default:
 		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
 		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
@@ -144,7 +144,7 @@ func (c *reconciler) deleteIfDrained(task *eventloop.Task, name string, query *d
 			}
 			var err error
 			task.RunInBackground(func() {
-				err = errors.Join(c.files.fs.RemoveAll(c.files.fs.PathJoin(c.files.directory, name)), c.files.syncDirectory(c.files.directory))
+				err = errors.Join(c.store.files.fs.RemoveAll(c.store.files.fs.PathJoin(c.store.files.directory, name)), c.store.files.syncDirectory(c.store.files.directory))
 			})
 			c.loop.Logger.Info("deleted the kept data of a removed shard, whose keys another replica has passed on", "directory", name, "error", err)
 			return

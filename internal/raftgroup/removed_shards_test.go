@@ -29,7 +29,7 @@ func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testin
 	}
 	removeShard := func(node *testNode) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
 	}
 	commitEntries(c.nodes, "common")
 	crashNodes(c.nodes...)
@@ -50,7 +50,7 @@ func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testin
 	c.RunFor(time.Second)
 	removeShard(holder)
 	c.RunFor(testTimeout)
-	names, err := holder.host.files.listNames(testDirectory, "removed-shard-")
+	names, err := holder.host.store.files.listNames(testDirectory, "removed-shard-")
 	require.NoError(t, err)
 	require.Len(t, names, 1)
 }

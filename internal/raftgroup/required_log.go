@@ -45,14 +45,14 @@ func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {
 
 func (g *Group) hasRequiredLog() bool {
 	logs, err := g.host.readRequiredLogs()
-	return err == nil && wire.CompareLogs(g.host.describeLog(g.ID, nil), logs[g.Shard]) >= 0
+	return err == nil && wire.CompareLogs(g.store.describeLog(g.ID, nil), logs[g.Shard]) >= 0
 }
 
 // isSuspectWithRequiredLog reports whether the log ends at its requirement, and the replica cannot campaign before all voters have answered.
 func (g *Group) isSuspectWithRequiredLog() bool {
 	logs, _ := g.host.readRequiredLogs() // hasRequiredLog handles the error.
 	required, isRequired := logs[g.Shard]
-	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.host.describeLog(g.ID, nil), required) == 0
+	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.store.describeLog(g.ID, nil), required) == 0
 }
 
 // checkRequiredLog reports whether the replica may receive message. Without its required log it wins no pre-vote.

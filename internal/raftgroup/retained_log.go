@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -16,7 +20,8 @@ const retainedBatchBytes = 4 << 20
 // and any failure only costs the follower another snapshot.
 type retainedLog struct {
 	loop        *eventloop.Loop
-	core        *raftCore
+	shard       domain.ShardID
+	id          domain.ReplicaID
 	shared      *wal.Log
 	files       storeFiles
 	segmentSize int64
@@ -35,14 +40,14 @@ func (r *retainedLog) getBounds() (baseIndex, lastIndex uint64, isValid bool) {
 	if r.log == nil {
 		return 0, 0, false
 	}
-	base, lastIndex := r.log.GetBounds(r.core.ID)
-	sharedBase, _ := r.shared.GetBounds(r.core.ID)
+	base, lastIndex := r.log.GetBounds(r.id)
+	sharedBase, _ := r.shared.GetBounds(r.id)
 	return base.Index, lastIndex, lastIndex >= sharedBase.Index
 }
 
 // getBaseIndex returns the index after which either log has the replica's entries.
 func (r *retainedLog) getBaseIndex() uint64 {
-	sharedBase, _ := r.shared.GetBounds(r.core.ID)
+	sharedBase, _ := r.shared.GetBounds(r.id)
 	if baseIndex, _, isValid := r.getBounds(); isValid {
 		return min(baseIndex, sharedBase.Index)
 	}
@@ -56,9 +61,9 @@ func (r *retainedLog) getSize() int64 {
 	return r.log.GetSize()
 }
 
-// retainEntries keeps the entries after baseIndex, and starts to copy those that have been applied since its last call.
-func (r *retainedLog) retainEntries(baseIndex uint64) {
-	id, log := r.core.ID, r.log
+// retainEntries keeps the entries after baseIndex, and starts to copy those through appliedIndex. The leader's term names the directory.
+func (r *retainedLog) retainEntries(baseIndex, appliedIndex, term uint64) {
+	id, log := r.id, r.log
 	_, lastIndex, isValid := r.getBounds()
 	if r.isBusy {
 		return
@@ -66,11 +71,11 @@ func (r *retainedLog) retainEntries(baseIndex uint64) {
 		r.release()
 		return
 	} else if log == nil {
-		r.path = r.files.getStorePath(fmt.Sprint(getDirectoryPrefix(id), "log-", r.core.GetTerm()))
-		r.loop.Logger.Warn("keeping a separate log for a repeated snapshot; writes are delayed if it does not fit", "shard", r.core.Shard)
+		r.path = r.files.getStorePath(fmt.Sprint(getDirectoryPrefix(id), "log-", term))
+		r.loop.Logger.Warn("keeping a separate log for a repeated snapshot; writes are delayed if it does not fit", "shard", r.shard)
 	}
 	r.isBusy = true
-	appliedIndex, copiedBytes := r.core.applied.Index, r.uncopiedBytes
+	copiedBytes := r.uncopiedBytes
 	var err error
 	r.loop.RunInBackground(func() {
 		if log == nil {
@@ -83,7 +88,7 @@ func (r *retainedLog) retainEntries(baseIndex uint64) {
 	}, func() {
 		r.log, r.isBusy, r.uncopiedBytes = log, false, r.uncopiedBytes-copiedBytes
 		if err != nil {
-			r.loop.Logger.Warn("copying entries for a snapshot failed", "shard", r.core.Shard, "error", err)
+			r.loop.Logger.Warn("copying entries for a snapshot failed", "shard", r.shard, "error", err)
 		}
 		if err != nil || r.shouldRelease {
 			r.release()
@@ -92,26 +97,26 @@ func (r *retainedLog) retainEntries(baseIndex uint64) {
 }
 
 func (r *retainedLog) createLog(baseIndex uint64) (log *wal.Log, err error) {
-	term, err := r.shared.GetTerm(r.core.ID, baseIndex)
+	term, err := r.shared.GetTerm(r.id, baseIndex)
 	if err = errors.Join(err, r.files.fs.RemoveAll(r.path)); err == nil {
 		log, err = wal.Open(r.files.fs, r.path, wal.Options{SegmentSize: r.segmentSize, CacheSize: 1})
 	}
 	if err != nil {
 		return nil, err
 	}
-	return log, log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.core.ID, Reset: &wal.Position{Index: baseIndex, Term: term}}}})
+	return log, log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.id, Reset: &wal.Position{Index: baseIndex, Term: term}}}})
 }
 
 // copyEntries ends with an empty write, which deletes the truncated segments even if no entry is new.
 func (r *retainedLog) copyEntries(log *wal.Log, throughIndex uint64) error {
 	for {
-		_, lastIndex := log.GetBounds(r.core.ID)
+		_, lastIndex := log.GetBounds(r.id)
 		if lastIndex >= throughIndex {
 			return log.Write(wal.Batch{})
 		}
-		entries, err := r.shared.GetEntries(r.core.ID, lastIndex+1, throughIndex+1, retainedBatchBytes)
+		entries, err := r.shared.GetEntries(r.id, lastIndex+1, throughIndex+1, retainedBatchBytes)
 		if err == nil {
-			err = log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.core.ID, Entries: entries}}})
+			err = log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.id, Entries: entries}}})
 		}
 		if err != nil {
 			return err
@@ -127,4 +132,37 @@ func (r *retainedLog) release() {
 	}
 	r.log, r.isBusy = nil, true
 	r.loop.RunInBackground(func() { _ = errors.Join(log.Close(), r.files.fs.RemoveAll(r.path)) }, func() { r.isBusy, r.shouldRelease = false, false })
+}
+
+// newRetainedLog returns an empty retainedLog for the replica of record.
+func (s *diskStore) newRetainedLog(record replicaRecord) *retainedLog {
+	return &retainedLog{loop: s.loop, shard: record.Shard, id: record.ID, shared: s.log, files: s.files, segmentSize: s.options.WAL.SegmentSize}
+}
+
+// recordProposal counts an entry of byteCount bytes that a later copy will include.
+func (r *retainedLog) recordProposal(byteCount int) { r.uncopiedBytes += int64(byteCount) }
+
+// exceedsSize reports whether a copy exists that, with the proposals that it still lacks, has at least maxBytes.
+func (r *retainedLog) exceedsSize(maxBytes int64) bool {
+	return r.log != nil && r.getSize()+r.uncopiedBytes >= maxBytes
+}
+
+// getEntries is that of the shared log, extended by the retained entries.
+func (r *retainedLog) getEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := r.shared.GetEntries(r.id, low, high, maxBytes)
+	if _, lastIndex, isValid := r.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
+		if entries, err = r.log.GetEntries(r.id, low, min(high, lastIndex+1), maxBytes); err != nil {
+			err = raft.ErrCompacted
+		}
+	}
+	return entries, err
+}
+
+// getTerm is that of the shared log, extended by the retained entries.
+func (r *retainedLog) getTerm(index uint64) (uint64, error) {
+	term, err := r.shared.GetTerm(r.id, index)
+	if _, _, isValid := r.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
+		return r.log.GetTerm(r.id, index)
+	}
+	return term, err
 }

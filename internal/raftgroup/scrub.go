@@ -1,18 +1,14 @@
 package raftgroup
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
-	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
-	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 const (
@@ -20,20 +16,16 @@ const (
 	scrubBytesPerSecond  = 32 << 20
 	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
 	scrubDelayFactor = 10
-	checkpointName   = "scrub-checkpoint"
 )
 
 // scrubber reads all files of the node, one pass after another, so that damage is repaired while
 // the other replicas are intact. journal/damage.md has its cost.
 type scrubber struct {
-	loop      *eventloop.Loop
-	interval  time.Duration
-	files     storeFiles
-	databases *databaseSet
-	host      interface {
+	loop     *eventloop.Loop
+	interval time.Duration
+	store    *diskStore
+	host     interface {
 		ListGroups() []*Group
-		GetDiskUsage() diskspace.Usage
-		getLog() *wal.Log
 		reportError(err error)
 	}
 	hasRebuilds func() bool
@@ -84,11 +76,11 @@ func (s *scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
 
 // verifyDatabase reports whether d is intact and still in use.
 func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
-	fs := s.files.fs
-	directory := s.files.getStorePath(d.record.getDirectoryName())
+	fs := s.store.files.fs
+	directory := s.store.files.getStorePath(d.record.getDirectoryName())
 	var names []string
-	if !s.databases.awaitDatabase(task, d, func() (err error) {
-		names, err = s.databases.listLiveFiles(d, directory)
+	if !s.store.awaitDatabase(task, d, func() (err error) {
+		names, err = s.store.listLiveFiles(d, directory)
 		return err
 	}) {
 		return false
@@ -96,7 +88,7 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
 		for file := (scrubbedFile{FileVerifier: d.db.NewFileVerifier(fs, path), path: path}); !file.isDeleted && !file.IsComplete(); {
-			if !s.databases.awaitDatabase(task, d, file.verifyNextBlocks) {
+			if !s.store.awaitDatabase(task, d, file.verifyNextBlocks) {
 				return false
 			}
 			s.statistics.ByteCount += uint64(file.byteCount)
@@ -104,41 +96,6 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 		}
 	}
 	return true
-}
-
-// listLiveFiles returns the files that d depends on, as opposed to the incomplete outputs of its
-// compactions. Only a checkpoint names them all. It also finds whatever would fail the next open of d.
-func (s *databaseSet) listLiveFiles(d *database, directory string) (names []string, err error) {
-	fs, path := s.files.fs, s.files.getStorePath(checkpointName)
-	durableIndex, err := d.readDurableIndex()
-	_, lineageErr := s.files.readLineage(d.record)
-	if err = cmp.Or(err, lineageErr, d.db.CheckMarkerFiles(), s.checkOwnerFile(d.record)); err == nil {
-		err = errors.Join(fs.RemoveAll(path), d.db.CreateCheckpoint(path))
-	}
-	if err == nil {
-		err = s.checkCheckpoint(d.record, path, durableIndex)
-	}
-	if err != nil {
-		_ = fs.RemoveAll(path) // Its links would keep the space of the damaged files. The next pass tries again.
-		return nil, classifyReadError(directory, err)
-	}
-	names, err = s.files.listNames(path, "")
-	return names, errors.Join(err, fs.RemoveAll(path))
-}
-
-// checkCheckpoint opens the checkpoint at path. Pebble accepts a manifest that ends after any of its records.
-func (s *databaseSet) checkCheckpoint(record replicaRecord, path string, minIndex uint64) (err error) {
-	copied := &database{record: record}
-	if copied.db, err = engine.Open(path, s.newPebbleOptions(copied, modeReadOnly), s.buffers); err != nil {
-		return cmp.Or(copied.getDamage(), err)
-	}
-	if err = copied.db.CheckBlobFilesExist(); err == nil {
-		err = copied.loadState()
-	}
-	if err == nil && copied.flushed.Index < minIndex {
-		err = fmt.Errorf("the manifest ends at applied index %d, expected at least %d", copied.flushed.Index, minIndex)
-	}
-	return cmp.Or(copied.getDamage(), errors.Join(err, copied.db.Close()))
 }
 
 // scrubbedFile is the progress in one file.
@@ -160,7 +117,7 @@ func (f *scrubbedFile) verifyNextBlocks() (err error) {
 }
 
 func (s *scrubber) verifyLog(task *eventloop.Task) {
-	log := s.host.getLog()
+	log := s.store.getLog()
 	var byteCount int
 	var err error
 	for sequence, last := log.GetSegmentRange(); sequence <= last && err == nil; sequence++ {
@@ -170,7 +127,7 @@ func (s *scrubber) verifyLog(task *eventloop.Task) {
 	}
 	// Archived segments may hold the last copy of entries that a damaged replica needs.
 	if err == nil && !s.hasRebuilds() {
-		task.RunInBackground(func() { err = s.files.removeDirectories(s.files.getStorePath(logName), wal.ArchivePrefix, nil) })
+		task.RunInBackground(func() { err = s.store.removeArchivedSegments() })
 	}
 	if err != nil {
 		s.host.reportError(err)

@@ -31,11 +31,11 @@ const (
 
 // snapshotReceiver is the follower's side of a snapshot.
 type snapshotReceiver struct {
-	loop      *eventloop.Loop
-	core      *raftCore
-	databases *databaseSet
-	fetcher   *snapshotFetcher
-	group     interface {
+	loop    *eventloop.Loop
+	core    *raftCore
+	store   *diskStore
+	fetcher *snapshotFetcher
+	group   interface {
 		processReady()
 		hasApplicableEntries() bool
 		replaceMachine(installed *database)
@@ -64,7 +64,7 @@ func (r *snapshotReceiver) startFetch(leader domain.ReplicaID, term uint64) {
 		defer func() {
 			r.fetchTask = nil
 			if r.staged != nil {
-				r.databases.retireDatabase(r.staged, retention{shouldDelete: true})
+				r.store.retireDatabase(r.staged, retention{shouldDelete: true})
 				r.staged = nil
 			}
 		}()
@@ -103,7 +103,7 @@ func (r *snapshotReceiver) takeStagedDatabase() (staged *database) {
 func (r *snapshotReceiver) installSnapshot(installed *database) {
 	if r.isInstalling = false; r.core.isStopped {
 		// The next start deletes whichever generation the manifest does not name.
-		r.databases.retireDatabase(installed, retention{})
+		r.store.retireDatabase(installed, retention{})
 		return
 	}
 	r.group.replaceMachine(installed)

@@ -9,16 +9,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // snapshotFetcher copies the databases of other replicas, and throttles those copies together.
 type snapshotFetcher struct {
-	loop      *eventloop.Loop
-	databases *databaseSet
-	space     snapshotSpace
-	// mark is the disk's own.
-	mark           *witness.DurableLSN
+	loop           *eventloop.Loop
+	store          *diskStore
+	space          snapshotSpace
 	bytesPerSecond int64
 	// nextChunkTime is when the throttle allows the next request.
 	nextChunkTime time.Duration
@@ -39,10 +36,10 @@ func (f *snapshotFetcher) fetchSnapshot(task *eventloop.Task, record replicaReco
 	staged := &database{record: record}
 	defer func() {
 		if f.space.releaseSpace(reservation); fetched == nil {
-			f.databases.retireDatabase(staged, retention{shouldDelete: true})
+			f.store.retireDatabase(staged, retention{shouldDelete: true})
 		}
 	}()
-	if f.databases.awaitDatabase(task, staged, func() error { return f.databases.openPebble(staged, modeCreate) }) &&
+	if f.store.awaitDatabase(task, staged, func() error { return f.store.openPebble(staged, modeCreate) }) &&
 		f.fetchChunks(task, staged, f.newChunkClient(record, source, term), reservation) {
 		return staged
 	}
@@ -64,21 +61,21 @@ func (f *snapshotFetcher) querySize(task *eventloop.Task, record replicaRecord, 
 
 // chunkClient makes the calls of one transfer.
 type chunkClient struct {
-	mark    *witness.DurableLSN
+	store   *diskStore
 	request chunkRequest
 	timeout time.Duration
 }
 
 func (f *snapshotFetcher) newChunkClient(record replicaRecord, source domain.ReplicaID, term uint64) *chunkClient {
 	header := peerHeader{Shard: record.Shard, From: record.ID, To: source, Term: term}
-	return &chunkClient{mark: f.mark, request: chunkRequest{peerHeader: header, Transfer: f.loop.Random.Uint64() | 1}, timeout: chunkTimeout}
+	return &chunkClient{store: f.store, request: chunkRequest{peerHeader: header, Transfer: f.loop.Random.Uint64() | 1}, timeout: chunkTimeout}
 }
 
 // callSource returns nil if the source refuses the request or does not answer.
 func (c *chunkClient) callSource(task *eventloop.Task) *chunkReply {
 	for range chunkRetryCount {
 		request, callTime := c.request, task.Loop.GetTime()
-		request.Mark = *c.mark
+		request.Mark = c.store.getDurableLSN()
 		message, _ := task.Call(request.To.GetNode(), &request, c.timeout)
 		c.timeout = computeChunkTimeout(task.Loop.GetTime() - callTime)
 		if reply, ok := message.(*chunkReply); ok && reply.IsRefused {
@@ -116,8 +113,8 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, cl
 		client.request.Cursor = reply.NextCursor
 		var usage diskspace.Usage
 		if !client.runWithKeepalive(f.loop, func() bool {
-			return f.databases.awaitDatabase(task, staged, func() error {
-				usage = f.space.monitor.account.MeasureUsage()
+			return f.store.awaitDatabase(task, staged, func() error {
+				usage = f.store.space.getAccount().MeasureUsage()
 				return staged.writeChunk(reply)
 			})
 		}) {
@@ -127,8 +124,8 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, cl
 		reservation.RecordWrite(int64(len(reply.Batch)))
 		if len(reply.NextCursor) == 0 {
 			f.loop.Logger.Info("fetched snapshot", "shard", shard, "bytes", byteCount, "duration", f.loop.GetTime()-startTime)
-			return f.databases.awaitDatabase(task, staged, func() error {
-				return errors.Join(f.databases.files.writeLineage(staged.record, staged.lineage), f.databases.files.setDisputeFile(staged.record, staged.wasDisputed))
+			return f.store.awaitDatabase(task, staged, func() error {
+				return errors.Join(f.store.files.writeLineage(staged.record, staged.lineage), f.store.files.setDisputeFile(staged.record, staged.wasDisputed))
 			})
 		}
 		if !f.space.canContinue(shard, byteCount, usage) {

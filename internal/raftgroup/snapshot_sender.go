@@ -18,7 +18,7 @@ type snapshotSender struct {
 	loop       *eventloop.Loop
 	core       *raftCore
 	peers      *peerSet
-	databases  *databaseSet
+	store      *diskStore
 	chunkBytes int
 	isDisputed func() bool
 
@@ -101,7 +101,7 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 			return
 		}
 		t = &transfer{id: request.Transfer, view: source.openView(), database: source}
-		t.database.useCount++
+		t.database.acquireReference()
 		s.replaceTransfer(request.From, t)
 		recipient.snapshotIndex, recipient.needsSnapshot = t.index, true
 	}
@@ -110,8 +110,8 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 	}
 	t.deadline = s.loop.GetTime() + transferTimeout
 	t.useCount++
-	reply := &chunkReply{Lineage: s.core.getLineage(t.database), IsDisputed: s.isDisputed()}
-	s.databases.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
+	reply := &chunkReply{Lineage: t.database.getLineage(&s.core.applied), IsDisputed: s.isDisputed()}
+	s.store.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			s.loop.Reply(caller, reply)
 		}
@@ -125,7 +125,7 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 
 func (s *snapshotSender) serveSize(caller eventloop.Caller, recipient *peer, source *database) {
 	reply := &chunkReply{}
-	s.databases.useDatabase(source, func() error {
+	s.store.useDatabase(source, func() error {
 		reply.TotalBytes = source.db.EstimateCopySize()
 		return nil
 	}, func(err error) {

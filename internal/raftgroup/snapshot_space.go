@@ -22,9 +22,8 @@ const (
 
 // snapshotSpace reserves the disk space for a node's incoming snapshots, and reports those that wait for it.
 type snapshotSpace struct {
-	loop    *eventloop.Loop
-	monitor *spaceMonitor
-	alarms  *alarmList
+	loop  *eventloop.Loop
+	store *diskStore
 
 	shortages map[domain.ShardID]spaceShortage
 	// reservationCount is the number of snapshots that are being written.
@@ -49,13 +48,13 @@ func (s *snapshotSpace) reserveSpace(task *eventloop.Task, shard domain.ShardID,
 	if shortage := s.shortages[shard]; s.loop.GetTime()-shortage.abandonTime < abandonedSizeLifetime {
 		byteCount = max(byteCount, shortage.insufficientBytes)
 	}
-	usage, reservation := s.monitor.measureUsage(task), s.monitor.account.NewReservation(false)
+	usage, reservation := s.store.space.measureUsage(task), s.store.space.getAccount().NewReservation(false)
 	if !reservation.TryReserve(usage, byteCount, getSnapshotFloor(usage, byteCount)) {
 		s.reportShortage(shard, byteCount, usage)
 		return nil
 	}
 	s.reservationCount++
-	s.alarms.resolveAlarms(shard, cluster.AlarmNoSpace)
+	s.store.alarms.resolveAlarms(shard, cluster.AlarmNoSpace)
 	return reservation
 }
 
@@ -67,7 +66,7 @@ func (s *snapshotSpace) releaseSpace(reservation *diskspace.Reservation) {
 // canContinue reports whether a snapshot that has written byteCount bytes may write another chunk. Its size may have
 // been unknown or underestimated, and clients and other programs reserve nothing.
 func (s *snapshotSpace) canContinue(shard domain.ShardID, byteCount int64, usage diskspace.Usage) bool {
-	if usage.HasFreeBytes(getSnapshotFloor(usage, byteCount)/4*3 + s.monitor.buffers.GetTotalSize()) {
+	if usage.HasFreeBytes(getSnapshotFloor(usage, byteCount)/4*3 + s.store.space.getBufferedBytes()) {
 		return true
 	}
 	usage.FreeBytes += byteCount
@@ -84,14 +83,14 @@ func (s *snapshotSpace) reportShortage(shard domain.ShardID, byteCount int64, us
 	shortage.attemptTime = max(shortage.attemptTime, s.loop.GetTime())
 	s.shortages[shard] = shortage
 	requiredBytes := byteCount + getSnapshotFloor(usage, byteCount)
-	if !s.alarms.isActive(shard, cluster.AlarmNoSpace) {
+	if !s.store.alarms.isActive(shard, cluster.AlarmNoSpace) {
 		s.loop.Logger.Warn("a snapshot waits for disk space", "shard", shard, "required_bytes", requiredBytes, "free_bytes", usage.FreeBytes)
 	}
 	description := fmt.Sprintf("it needs at least %d MiB, and %d MiB are free", requiredBytes>>20+1, usage.FreeBytes>>20)
 	if usage.HasFreeBytes(requiredBytes) {
 		description += " but reserved for other work"
 	}
-	s.alarms.raiseAlarm(shard, cluster.AlarmNoSpace, description)
+	s.store.alarms.raiseAlarm(shard, cluster.AlarmNoSpace, description)
 }
 
 // expireShortages ends the alarms of the replicas that no longer ask for space.
@@ -99,7 +98,7 @@ func (s *snapshotSpace) expireShortages() {
 	maps.DeleteFunc(s.shortages, func(shard domain.ShardID, shortage spaceShortage) bool {
 		isExpired := s.loop.GetTime()-shortage.attemptTime > shortageLifetime
 		if isExpired {
-			s.alarms.resolveAlarms(shard, cluster.AlarmNoSpace)
+			s.store.alarms.resolveAlarms(shard, cluster.AlarmNoSpace)
 		}
 		return isExpired
 	})

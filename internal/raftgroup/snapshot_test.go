@@ -153,7 +153,7 @@ func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
 func TestSnapshotConvergesAfterAnotherFileHasTakenTheSpaceOfItsLog(t *testing.T) {
 	const filePath = testDirectory + "/output"
 	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
-	retained := &leader.getGroup().truncator.retained
+	retained := leader.getGroup().truncator.retained
 	for retained.getSize() < 800<<10 {
 		writeEntries(tickInterval)
 		require.Less(t, c.GetTime(), time.Minute)

@@ -8,6 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
+// measurementInterval applies to a disk that is not low on space.
+const measurementInterval = time.Second
+
 // A measurement does not show the write buffers. They are limited to 1/bufferDiskDivisor of the disk's capacity
 // and 1/bufferFreeDivisor of its free space, but not below minBufferBytes.
 const (
@@ -29,19 +32,10 @@ type spaceMonitor struct {
 	unmeasuredBytes int64
 }
 
-// GetDiskUsage returns the last measurement of the node's disk.
-func (h *Host) GetDiskUsage() diskspace.Usage { return h.space.usage }
-
-// IsNearFull is that of diskspace.Usage.
-func (h *Host) IsNearFull() bool { return h.space.usage.IsNearFull() }
-
-// IsLowOnSpace is that of diskspace.Usage.
-func (h *Host) IsLowOnSpace() bool { return h.space.usage.IsLowOnSpace() }
-
 // startMeasurement runs in each tick. One second of writes can cross several floors of a small disk, so
 // only a disk that is not low on space is measured less often.
 func (m *spaceMonitor) startMeasurement() {
-	if m.isMeasuring || (m.hasBallast && !m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < maintenanceInterval) {
+	if m.isMeasuring || (m.hasBallast && !m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < measurementInterval) {
 		return
 	}
 	m.isMeasuring, m.measurementTime = true, m.loop.GetTime()
@@ -68,4 +62,29 @@ func (m *spaceMonitor) setUsage(usage diskspace.Usage) {
 	if m.usage = usage; usage.TotalBytes > 0 {
 		m.buffers.SetDiskSpace(min(usage.TotalBytes/bufferDiskDivisor, max(usage.FreeBytes/bufferFreeDivisor, minBufferBytes)), usage.IsLowOnSpace())
 	}
+}
+
+// getUsage returns the last periodic measurement.
+func (m *spaceMonitor) getUsage() diskspace.Usage { return m.usage }
+
+// getAccount returns the reservations of the disk. The result is safe on any goroutine.
+func (m *spaceMonitor) getAccount() *diskspace.Account { return m.account }
+
+// getBufferedBytes returns the size of the write buffers, which no measurement includes.
+func (m *spaceMonitor) getBufferedBytes() int64 { return m.buffers.GetTotalSize() }
+
+// startAccounting makes flushes and compactions reserve their space, and takes the first measurement.
+func (m *spaceMonitor) startAccounting() {
+	m.buffers.SetAccount(m.account)
+	m.setUsage(m.account.MeasureUsage())
+}
+
+// tryAddUnmeasuredBytes counts byteCount bytes of entries, unless too many have been accepted since the last measurement.
+func (m *spaceMonitor) tryAddUnmeasuredBytes(byteCount int64) bool {
+	const unmeasuredDivisor = 16
+	if !m.usage.HasFreeBytes(unmeasuredDivisor * m.unmeasuredBytes) {
+		return false
+	}
+	m.unmeasuredBytes += byteCount
+	return true
 }

@@ -52,7 +52,7 @@ func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
 }
 
 func (n *testNode) isWaitingForSpace() bool {
-	return n.host.alarms.isActive(testShard, cluster.AlarmNoSpace)
+	return n.host.store.alarms.isActive(testShard, cluster.AlarmNoSpace)
 }
 
 // commitRandomBytes takes a tick for each entry of 64 KiB.
@@ -186,7 +186,7 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.log.GetSize(), int64((laggingLogFactor+5)*maxLogBytes))
+				require.Less(t, victim.host.store.getLog().GetSize(), int64((laggingLogFactor+5)*maxLogBytes))
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)
@@ -250,8 +250,8 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].setFreeBytes(4 << 20)
 	c.RunFor(2 * maintenanceInterval)
-	followers[0].host.space.unmeasuredBytes += smallDiskBytes
-	followers[0].host.space.isMeasuring = true
+	followers[0].host.store.space.unmeasuredBytes += smallDiskBytes
+	followers[0].host.store.space.isMeasuring = true
 	index := c.commitRandomBytes(leader, backlogBytes)
 	sentBytes := 0
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
@@ -265,7 +265,7 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	require.Less(t, followers[0].getGroup().GetAppliedIndex(), index)
-	c.Filter, followers[0].host.space.isMeasuring = nil, false
+	c.Filter, followers[0].host.store.space.isMeasuring = nil, false
 	followers[0].setFreeBytes(4 * smallDiskBytes)
 	c.waitUntilApplied(followers[0], index)
 }

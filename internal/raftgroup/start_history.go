@@ -48,5 +48,5 @@ func (h *Host) storeStartHistory() {
 	if h.loop.IsVersionActive(codec.Version5) && !h.witness.history.isAccepted {
 		value = codec.Append(nil, &h.witness.history)
 	}
-	h.writer.addValue(startsKey, value)
+	h.store.addValue(startsKey, value)
 }

@@ -32,11 +32,11 @@ type GroupStatistics struct {
 func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
-		DiskBytes: uint64(h.space.usage.TotalBytes), AvailableBytes: uint64(h.space.usage.FreeBytes),
-		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
+		DiskBytes: uint64(h.store.space.getUsage().TotalBytes), AvailableBytes: uint64(h.store.space.getUsage().FreeBytes),
+		LogWrites: h.store.getWriteDurations(), LogWriteAge: h.store.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.
-		statistics.LogBytes = h.log.GetSize()
+		statistics.LogBytes = h.store.getLog().GetSize()
 	}
 	for _, g := range h.listActiveGroups() {
 		statistics.Groups = append(statistics.Groups, GroupStatistics{
@@ -49,11 +49,11 @@ func (h *Host) GetStatistics() Statistics {
 
 // GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
 func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
-	currentAge = h.writer.getWriteAge()
+	currentAge = h.store.getWriteAge()
 	for _, group := range h.groups {
 		if group.applier.isStalled() {
 			currentAge = max(currentAge, h.loop.GetTime()-group.applier.applyTime)
 		}
 	}
-	return h.writer.durations, currentAge
+	return h.store.getWriteDurations(), currentAge
 }

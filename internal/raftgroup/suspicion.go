@@ -139,8 +139,8 @@ func (s *suspicion) clearReplica(id domain.ReplicaID) {
 
 // openSuspicion completes the stored record with the evidence against the disk that has just been opened.
 func (h *Host) openSuspicion(record diskRecord) error {
-	id, err := h.copyDetector.inspectMarkers(h.log.GetValue(markerKey), record.Sequence)
-	if h.log.GetValue(wal.LostTailKey) != nil {
+	id, err := h.store.copyDetector.inspectMarkers(h.store.getLog().GetValue(markerKey), record.Sequence)
+	if h.store.getLog().GetValue(wal.LostTailKey) != nil {
 		id = computeSuspicionID(id, record)
 	}
 	bootID, bootSequence := "", uint64(0)
@@ -154,8 +154,8 @@ func (h *Host) openSuspicion(record diskRecord) error {
 	// The last process may have ended between a log write and its record. A lower record has missed a process.
 	h.suspicion.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
 	if id != "" {
-		h.suspicion.suspectDisk(id, h.manifest.Replicas)
-	} else if h.log.GetValue(suspicionKey) == nil && h.log.GetValue(marksKey) == nil && len(h.manifest.Replicas) == 0 {
+		h.suspicion.suspectDisk(id, h.store.listReplicas())
+	} else if h.store.getLog().GetValue(suspicionKey) == nil && h.store.getLog().GetValue(marksKey) == nil && len(h.store.listReplicas()) == 0 {
 		h.suspicion.LacksMarks = true // The disk may have been wiped.
 	}
 	h.openAcceptance()
@@ -167,14 +167,14 @@ func (h *Host) openSuspicion(record diskRecord) error {
 func (h *Host) storeSuspicion() {
 	copyID := ""
 	if h.loop.IsVersionActive(codec.Version4) {
-		h.writer.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
-		h.copyDetector.identity = h.copyDetector.currentIdentity // Until now, v0.3.0 had to recognize it.
+		h.store.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
+		h.store.copyDetector.identity = h.store.copyDetector.currentIdentity // Until now, v0.3.0 had to recognize it.
 	} else if h.suspicion.hasSuspectReplicas() {
 		copyID = h.suspicion.ID
 	}
-	if value := h.copyDetector.encodeRecord(copyID); value != nil {
-		h.writer.addValue(markerKey, value)
+	if value := h.store.copyDetector.encodeRecord(copyID); value != nil {
+		h.store.addValue(markerKey, value)
 	}
 	h.suspicion.unwrittenCount++
-	h.writer.addCallback(func() { h.suspicion.unwrittenCount-- })
+	h.store.addCallback(func() { h.suspicion.unwrittenCount-- })
 }

@@ -85,3 +85,9 @@ func (p *historyPoint) isContradictedBy(db engine.Reader) (bool, error) {
 	}
 	return isContradicted, errors.Join(iterator.Error(), iterator.Close())
 }
+
+const termKeyPrefix = "\x00term"
+
+// isTermHistoryKey reports whether key belongs to the term history. A checksum of the state omits those
+// records, because a replica has none for the terms that it applied in release 0.2.
+func isTermHistoryKey(key []byte) bool { return bytes.HasPrefix(key, []byte(termKeyPrefix)) }

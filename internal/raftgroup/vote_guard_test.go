@@ -45,7 +45,7 @@ func startCopiedCluster(t *testing.T) *copiedCluster {
 	leader.Crash()
 	c.RunFor(time.Second)
 	c.Filter = nil
-	require.NoError(t, leader.host.log.Write(wal.Batch{Values: map[string][]byte{marksKey: codec.Append(nil, &markList{})}}))
+	require.NoError(t, leader.host.store.getLog().Write(wal.Batch{Values: map[string][]byte{marksKey: codec.Append(nil, &markList{})}}))
 	return c
 }
 
@@ -89,7 +89,7 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 			c.restartOnCopy(c.copied, c.copied.copyDisk())
 		},
 		"damaged last record": func(c *copiedCluster) {
-			log, err := wal.Open(c.oldDisk, c.copied.host.files.getStorePath(logName), c.options.WAL)
+			log, err := wal.Open(c.oldDisk, c.copied.host.store.files.getStorePath(logName), c.options.WAL)
 			require.NoError(c.t, err)
 			require.NoError(c.t, log.Write(wal.Batch{Values: map[string][]byte{wal.LostTailKey: []byte("damaged")}}))
 			require.NoError(c.t, log.Close())

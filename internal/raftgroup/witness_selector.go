@@ -132,7 +132,7 @@ func (s *witnessSelector) hasAnsweredWithin(node domain.NodeID, duration time.Du
 // isCoordinator is also true while the node joins or leaves the coordinators.
 func (s *witnessSelector) isCoordinator() bool {
 	h := s.host
-	return h.manifest.findReplica(domain.CatalogShard) != nil || slices.Contains(h.witnessView.getWitnesses().Coordinators, h.loop.ID)
+	return h.store.findReplica(domain.CatalogShard) != nil || slices.Contains(h.witnessView.getWitnesses().Coordinators, h.loop.ID)
 }
 
 // updateRecord writes the first record, or starts or resumes a handover.
@@ -152,7 +152,7 @@ func (s *witnessSelector) updateRecord() {
 	default:
 		if current, next := s.record.Lists[0], s.selectList(witnesses); !current.isEqual(next) {
 			s.storeRecord(next, current)
-			h.writer.advanceSequence()
+			h.store.advanceSequence()
 			s.attestRecord()
 		} else if slices.Contains(witnesses.Coordinators, h.loop.ID) {
 			s.proposer.updateOverrides(current)
@@ -194,7 +194,7 @@ func (s *witnessSelector) setRecord(record storageWitnessRecord) {
 
 func (s *witnessSelector) storeRecord(lists ...storageWitnessList) {
 	s.setRecord(storageWitnessRecord{Lists: lists})
-	s.host.writer.addValue(storageWitnessesKey, codec.Append(nil, &s.record))
+	s.host.store.addValue(storageWitnessesKey, codec.Append(nil, &s.record))
 }
 
 // attestRecord starts the attestation that ends the handover, unless it is running.
@@ -203,7 +203,7 @@ func (s *witnessSelector) attestRecord() {
 		return
 	}
 	s.isAttesting = true
-	s.host.writer.addCallback(func() {
+	s.host.store.addCallback(func() {
 		s.handoverMark = s.host.witness.own
 		s.releaseAttested()
 	})

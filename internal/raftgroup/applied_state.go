@@ -7,19 +7,43 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// encodeChange returns the proposal of c. With a predecessor, it enters a joint configuration.
-func (c membershipChange) encodeChange(context []byte) raftpb.ConfChangeI {
-	change := &raftpb.ConfChange{Type: c.kind.Enum(), NodeId: new(uint64(c.id)), Context: context}
-	if c.predecessor == 0 {
-		return change
+// appliedState is stored atomically with the effects of each entry. Pebble's own log is disabled,
+// so after a crash the database is at some earlier entry and the Raft log supplies the rest.
+type appliedState struct {
+	Index    uint64
+	Term     uint64
+	Voters   []domain.ReplicaID
+	Learners []domain.ReplicaID
+	// ConfigurationVersion is the catalog version that requested the last membership change.
+	ConfigurationVersion uint64
+	// Predecessor and Successor are zero except in a joint configuration. Both are then in Voters,
+	// and a quorum needs a majority without the one and a majority without the other.
+	Predecessor, Successor domain.ReplicaID
+	// lacksTermChecksum is true while the database has no checksum record of Term. It is not encoded.
+	lacksTermChecksum bool
+}
+
+// Code implements codec.Coder.
+func (m *appliedState) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Index)
+	codec.CodeInt(c, &m.Term)
+	codec.CodeList(c, &m.Voters, (*domain.ReplicaID).Code)
+	codec.CodeList(c, &m.Learners, (*domain.ReplicaID).Code)
+	codec.CodeInt(c, &m.ConfigurationVersion)
+	if c.RequireVersion(codec.Version3, m.Predecessor != 0) {
+		codec.CodeInt(c, &m.Predecessor)
+		codec.CodeInt(c, &m.Successor)
 	}
-	joint := change.AsV2()
-	joint.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(c.predecessor))})
-	return joint
+}
+
+func (m *appliedState) listMembers() []domain.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
+
+func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: m.buildConfiguration()}}
 }
 
 // decodeChange returns nil for an entry that is no membership change.
@@ -91,7 +115,7 @@ func (m *appliedState) hasMajorityWithout(excluded domain.ReplicaID, isCounted f
 			count++
 		}
 	}
-	return count >= getMajority(voterCount)
+	return 2*count > voterCount
 }
 
 // hasQuorum reports whether isCounted holds for a majority of the voters, on both sides of a joint configuration.
