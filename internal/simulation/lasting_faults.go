@@ -35,7 +35,7 @@ func init() {
 func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 	s.clients.isCheckingRecovery = true
 	defer func() { s.clients.isCheckingRecovery = false }()
-	if !s.pollUntil(task, 5*time.Second, func() bool { return isHealthy(s) }) {
+	if !waitUntilHealthy(s, task) {
 		return false
 	}
 	waitUntilDisksHaveSpace(s, task)
@@ -45,6 +45,25 @@ func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 		s.sealEpoch()
 	}
 	return checkRecovery(s, task, drawLinkPattern(s))
+}
+
+// waitUntilHealthy waits for isHealthy, and then until each replica has applied all that its group had applied by then.
+// A replica that needs a snapshot is no part of a working majority. The result is false after a timeout.
+func waitUntilHealthy(s *simulation, task *eventloop.Task) bool {
+	const timeout = 5 * time.Second
+	if !s.pollUntil(task, timeout, func() bool { return isHealthy(s) }) {
+		return false
+	}
+	appliedIndexes := map[domain.ShardID]uint64{}
+	for _, shard := range s.getState().Shards {
+		for _, m := range s.listReplicaMachines(&shard) {
+			if group := m.process.Host.FindGroup(shard.ID); group != nil {
+				appliedIndexes[shard.ID] = max(appliedIndexes[shard.ID], group.GetAppliedIndex())
+			}
+		}
+	}
+	isLagging := func(shard cluster.Shard) bool { return !haveOthersApplied(s, nil, shard.ID, appliedIndexes[shard.ID]) }
+	return s.pollUntil(task, timeout, func() bool { return isHealthy(s) && !slices.ContainsFunc(s.getState().Shards, isLagging) })
 }
 
 // isHealthy reports whether all nodes are ready, and no group changes its replicas.
