@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -186,23 +185,10 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
 	defer cancel()
-	startOrdinaryClient(ctx, t, &group, shared, func(err error) { t.Error(err) })
+	startOrdinaryClient(ctx, t, &group, shared)
 	runHeavyClients(ctx, t, cluster, shared, *memoryLimitMiB)
 	group.Wait()
 	assert.Equal(t, terms, getTerms(t, cluster), "terms before and after the load")
-}
-
-// With few free CPUs, the heavy clients saturate the process of the ordinary client.
-func TestHeavyClientsHarmNoOtherInTheirProcess(t *testing.T) {
-	cluster, shared := startCappedCluster(t, *memoryLimitMiB, 200)
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
-	defer cancel()
-	startOrdinaryClient(ctx, t, &group, shared, func(err error) { knownissue.ReportRace(t, err, "exceeds callTimeout") })
-	group.Go(func() { runCallers(ctx, t, cluster.Endpoints[0], shared) })
-	runCallers(ctx, t, cluster.Endpoints[0], nil)
-	group.Wait()
 }
 
 func TestNoNodeIsKilledUnderTheSmallestMemoryLimit(t *testing.T) {

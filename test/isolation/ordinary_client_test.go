@@ -3,7 +3,6 @@ package isolation
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -71,8 +68,7 @@ func newUpdateCheck(t *testing.T, connection *grpc.ClientConn, key string, value
 }
 
 // startOrdinaryClient repeats each kind of call, without retries, until loadContext ends.
-// It passes the error of a call that exceeds callTimeout to reportTimeout.
-func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.WaitGroup, connection *grpc.ClientConn, reportTimeout func(error)) {
+func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.WaitGroup, connection *grpc.ClientConn) {
 	client, smallList := pb.NewKVClient(connection), newListRequest(ordinaryPrefix)
 	smallList.Limit = 10
 	for name, check := range map[string]func(context.Context) error{
@@ -91,11 +87,7 @@ func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.
 				startTime := time.Now()
 				err := check(ctx)
 				cancel()
-				if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded {
-					reportTimeout(fmt.Errorf("%s exceeds callTimeout (%v): %w", name, callTimeout, err))
-					return
-				}
-				if !assert.NoError(t, err, name) {
+				if !assert.NoError(t, err, "%s, with a callTimeout of %v", name, callTimeout) {
 					return
 				}
 				latencies = append(latencies, time.Since(startTime).Round(time.Millisecond))

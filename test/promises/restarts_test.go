@@ -11,6 +11,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
@@ -60,12 +61,33 @@ func (i restartInjector) pauseGatewayDuringUpdates() {
 // probeThroughPausedGateway checks P8 for a client of all gateways. The kernel keeps the connections of a paused process
 // open, so the client uses them until its own keepalive fails, which takes kube-apiserver 40 s.
 func (i restartInjector) probeThroughPausedGateway(index int) {
-	process := i.relayed.processes[i.relayed.listNodeIDs(harness.RoleGateway)[index]]
+	gatewayID := i.relayed.listNodeIDs(harness.RoleGateway)[index]
+	process, client := i.relayed.processes[gatewayID], i.workload.getSharedClient()
+	// The client may have no connection to a gateway that has just restarted.
+	process.WaitUntil(i.t, "the gateway answers the client of all gateways", func() error {
+		client.ActiveConnection().ResetConnectBackoff()
+		ctx, cancel := context.WithTimeout(i.t.Context(), requestTimeout)
+		defer cancel()
+		response, err := client.Get(ctx, podPrefix)
+		if err == nil && response.Header.MemberId != gatewayID {
+			return fmt.Errorf("gateway %d answered, expected %d", response.Header.MemberId, gatewayID)
+		}
+		return err
+	})
 	process.SendSignal(i.t, syscall.SIGSTOP)
 	defer process.SendSignal(i.t, syscall.SIGCONT)
-	// The client may have no connection to a gateway that has just restarted.
-	_, err := i.probeUntilAnswered(i.workload.getSharedClient(), "the pause of one of the client's gateways")
-	knownissue.ReportRace(i.t, err, "context deadline exceeded")
+	// The workload shares the client's round-robin picker, so it takes many calls to be certain that one selects the gateway.
+	const callCount = 200
+	ctx, cancel := context.WithTimeout(i.t.Context(), i.maxStall)
+	defer cancel()
+	var calls errgroup.Group
+	for range callCount {
+		calls.Go(func() error {
+			_, err := client.Get(ctx, podPrefix)
+			return err
+		})
+	}
+	knownissue.ExpectFailure(i.t, calls.Wait(), "context deadline exceeded")
 	i.requireAnswers(i.workload.clients[(index+1)%(len(i.workload.clients)-1)], "the lasting pause of another gateway")
 }
 

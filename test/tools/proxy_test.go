@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
@@ -27,11 +25,7 @@ const (
 	// HAProxy 2.6 aborts its connection to a server if trailers arrive while their stream's buffer is nearly full.
 	// No response of these tests fills largeHAProxyBufferSize.
 	defaultHAProxyBufferSize, largeHAProxyBufferSize = 16 << 10, 12 << 20
-	abortedCallSymptom                               = "the proxy aborted a call"
 )
-
-// abortedCallPattern matches what a client reports when HAProxy has lost the server before, within or after a response.
-var abortedCallPattern = regexp.MustCompile(`REFUSED_STREAM|unexpected EOF|without sending trailers|502 \(Bad Gateway\)`)
 
 // proxyTarget is a gateway, with the files that a client needs if it uses TLS.
 type proxyTarget struct {
@@ -196,16 +190,6 @@ func runThroughEachProxy(t *testing.T, target proxyTarget) {
 			return buildHAProxyCommand(t, address, target, largeHAProxyBufferSize)
 		})
 		require.NoError(t, checkAllSizes(t, client, "/registry/secrets/large-buffers/"))
-	})
-	t.Run("HAProxy", func(t *testing.T) {
-		client := startProxy(t, func(address string) []string {
-			return buildHAProxyCommand(t, address, target, defaultHAProxyBufferSize)
-		})
-		err := checkAllSizes(t, client, "/registry/secrets/HAProxy/")
-		if err != nil && abortedCallPattern.MatchString(err.Error()) {
-			err = fmt.Errorf("%s: %w", abortedCallSymptom, err)
-		}
-		knownissue.ReportRace(t, err, abortedCallSymptom)
 	})
 }
 

@@ -16,19 +16,9 @@ type Test interface {
 // ExpectFailure fails t unless the message of violation contains symptom.
 func ExpectFailure(t Test, violation error, symptom string) {
 	t.Helper()
-	if violation == nil {
-		t.Errorf("the known issue %q did not occur; if it is fixed, assert the promise and remove the issue from docs/known-issues.md", symptom)
-		return
-	}
-	ReportRace(t, violation, symptom)
-}
-
-// ReportRace is ExpectFailure for an issue that occurs only in some runs. It accepts a nil violation.
-func ReportRace(t Test, violation error, symptom string) {
-	t.Helper()
 	switch {
 	case violation == nil:
-		t.Logf("the known issue %q did not occur in this run", symptom)
+		t.Errorf("the known issue %q did not occur; if it is fixed, assert the promise and remove the issue from docs/known-issues.md", symptom)
 	case strings.Contains(violation.Error(), symptom):
 		t.Logf("expected failure: %v", violation)
 	default:

@@ -15,13 +15,11 @@ func (r *recordedTest) Errorf(string, ...any) { r.hasFailed = true }
 
 func TestOnlyTheSymptomIsAccepted(t *testing.T) {
 	for _, test := range []struct {
-		violation              error
-		failsMarker, failsRace bool
-	}{{errors.New("a partial list"), false, false}, {errors.New("a timeout"), true, true}, {nil, true, false}} {
-		var marked, race recordedTest
+		violation  error
+		shouldFail bool
+	}{{errors.New("a partial list"), false}, {errors.New("a timeout"), true}, {nil, true}} {
+		var marked recordedTest
 		ExpectFailure(&marked, test.violation, "partial")
-		ReportRace(&race, test.violation, "partial")
-		require.Equal(t, test.failsMarker, marked.hasFailed)
-		require.Equal(t, test.failsRace, race.hasFailed)
+		require.Equal(t, test.shouldFail, marked.hasFailed)
 	}
 }
