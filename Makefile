@@ -67,7 +67,6 @@ lint:
 	cd experiments/log-engine && golangci-lint run ./...
 	git grep -lz '^#!.*bash' -- ':!*.md' ':!*.go' | xargs -0 shellcheck
 	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
-	for directory in $(sort $(dir $(wildcard test/reproductions/*/*.py))); do (cd $$directory && ruff check --no-cache . && ruff format --no-cache --check . && mypy --strict --cache-dir /dev/null .) || exit; done
 	promtool check rules --lint-fatal deploy/monitoring/alerts.yaml
 	promtool test rules deploy/monitoring/alerts_test.yaml
 

@@ -1,1 +1,0 @@
-../../kubernetes-clients/client-check/api_server.go

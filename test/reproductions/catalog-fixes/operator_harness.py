@@ -1,1 +1,0 @@
-../operations-fixes/operator_harness.py

@@ -1,1 +1,0 @@
-../clients/gateway_cluster.py

@@ -1,1 +1,0 @@
-../clients/http2_frames.py

@@ -1,1 +1,0 @@
-../connection-fixes/link_cluster.py

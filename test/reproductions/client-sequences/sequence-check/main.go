@@ -1,1 +1,0 @@
-../../watch-fixes/watch-check/main.go

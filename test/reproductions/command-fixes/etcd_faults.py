@@ -1,1 +1,0 @@
-../operator-tools/etcd_faults.py

@@ -1,1 +1,0 @@
-../upgrade-procedures/upgrade_cluster.py

@@ -1,1 +1,0 @@
-../deadline-fixes/deadline_harness.py

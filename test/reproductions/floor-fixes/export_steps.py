@@ -1,1 +1,0 @@
-../restore-and-import/export_steps.py

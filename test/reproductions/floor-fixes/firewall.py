@@ -1,1 +1,0 @@
-../link-fixes/firewall.py

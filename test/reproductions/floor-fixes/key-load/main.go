@@ -1,1 +1,0 @@
-../../promise-record/key-load/main.go

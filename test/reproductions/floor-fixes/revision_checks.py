@@ -1,1 +1,0 @@
-../export-fixes/revision_checks.py

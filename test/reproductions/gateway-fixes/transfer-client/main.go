@@ -1,1 +1,0 @@
-../../connection-fixes/transfer-client/main.go

@@ -1,1 +1,0 @@
-../../replay-fixes/replay-check/history.go

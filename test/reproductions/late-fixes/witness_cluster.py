@@ -1,1 +1,0 @@
-../witness-fixes/witness_cluster.py

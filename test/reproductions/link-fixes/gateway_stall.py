@@ -1,1 +1,0 @@
-../promise-record/gateway_stall.py

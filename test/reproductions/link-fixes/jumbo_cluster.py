@@ -1,1 +1,0 @@
-../promise-record/jumbo_cluster.py

@@ -1,1 +1,0 @@
-../promise-record/routed_cluster.py

@@ -1,1 +1,0 @@
-../storage-witnesses/changing_cluster.py

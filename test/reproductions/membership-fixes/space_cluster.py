@@ -1,1 +1,0 @@
-../disk-fixes/space_cluster.py

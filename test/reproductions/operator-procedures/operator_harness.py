@@ -1,1 +1,0 @@
-../operations/operator_harness.py

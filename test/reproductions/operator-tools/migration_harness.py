@@ -1,1 +1,0 @@
-../transfer-fixes/migration_harness.py

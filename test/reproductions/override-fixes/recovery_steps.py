@@ -1,1 +1,0 @@
-../witness-fixes/recovery_steps.py

@@ -1,1 +1,0 @@
-../../gateway-fixes/gateway-check/main.go

@@ -1,1 +1,0 @@
-../../gateway-fixes/gateway-check/many_parts.go

@@ -1,1 +1,0 @@
-../successor-fixes/deletion_client.py

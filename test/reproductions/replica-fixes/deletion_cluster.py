@@ -1,1 +1,0 @@
-../range-deletes/deletion_cluster.py

@@ -1,1 +1,0 @@
-../operator-tools/pausing_proxy.py

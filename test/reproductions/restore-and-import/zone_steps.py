@@ -1,1 +1,0 @@
-../override-fixes/zone_steps.py

@@ -1,1 +1,0 @@
-../../promise-record/packet-router/main.go

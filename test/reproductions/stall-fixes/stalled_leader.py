@@ -1,1 +1,0 @@
-../promise-record/stalled_leader.py

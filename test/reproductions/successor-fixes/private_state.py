@@ -1,1 +1,0 @@
-../recovery-plans/private_state.py

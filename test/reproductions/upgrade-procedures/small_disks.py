@@ -1,1 +1,0 @@
-../operator-procedures/small_disks.py
