@@ -65,7 +65,6 @@ func (i restartInjector) probeThroughPausedGateway(index int) {
 	process, client := i.relayed.processes[gatewayID], i.workload.getSharedClient()
 	// The client may have no connection to a gateway that has just restarted.
 	process.WaitUntil(i.t, "the gateway answers the client of all gateways", func() error {
-		client.ActiveConnection().ResetConnectBackoff()
 		ctx, cancel := context.WithTimeout(i.t.Context(), requestTimeout)
 		defer cancel()
 		response, err := client.Get(ctx, podPrefix)
