@@ -7,4 +7,4 @@
 - **Fix:** after a timeout, a scan of etcd uses pages of 1 MiB. A call to a gateway starts no attempt after 2 minutes, but keeps one that transfers.
   That alone still failed: the kernel accepted megabytes at once, and the link then seemed idle for 10 s. The socket now holds 128 KiB of unsent data at most.
 - **Cost:** the slow link to etcd wastes 2 minutes once, and a scan gives up on a dead etcd after 4 minutes. The script took 418 s and 140 s.
-- **Test:** `TestEtcdScanShrinksItsPagesAfterATimeout` (tools/transfer) fails without its fix. `TestRetryTimeoutEndsNoTransfer` (base/admin) covers the new call. Only the script covers the socket's option.
+- **Test:** `TestEtcdScanShrinksItsPagesAfterATimeout` (tools/transfer) fails without its fix. `TestRetryTimeoutEndsNoTransfer` (base/admin) covers the new call. `TestHandshakeLimitsUnsentBytes` (base/admin) covers the socket's option.

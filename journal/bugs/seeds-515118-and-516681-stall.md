@@ -1,10 +1,14 @@
 # Seeds 515118 and 516681 fail liveness checks
 
-**Found by** seeds 500000 to 519999 at 0452e7fb. **State:** open, not diagnosed. Neither has an expected-failure test.
+**Found by** seeds 500000 to 519999 at 0452e7fb. **State:** fixed. Both were wrong preconditions of the simulation.
 
-| Seed | Symptom | At f1a2bdc7 |
-|---|---|---|
-| 515118 | Writes stall for 16.7 s under lasting link faults. One of three nodes is cut off, and the others are about 330 ms apart. | Passes. A change of the code changes a seed's schedule, so this may or may not be a regression. |
-| 516681 | The replicas do not catch up within a minute. One of three nodes is down, and another waits for the check of its disk. | Fails with the same message. |
+Any change of the code alters a seed, so the diagnoses and fixes were checked on a copy of b99bb6da.
 
-Replay each with `go run ./cmd/kshard-sim replay --seed SEED`.
+- **515118:** writes stalled for 16.7 s while node 1 was cut off, and nodes 2 and 3 were about 330 ms apart.
+  The fault began just after another one that had isolated node 2, which still needed snapshots of three groups. Its replicas of shards 1 and 2
+  stayed at indexes 597 and 235, against 701 and 250, so neither shard had a working majority. `waitUntilHealthy` now waits until all replicas
+  have caught up. With that wait at this injection alone, the snapshots take at most 1.4 s, the fault follows, and the seed passes.
+  Not examined: why the snapshots of 64 KB and 19 KB, in the simulation's small chunks, did not finish within 16 s on the slow link.
+- **516681:** the replicas did not catch up within a minute. All three nodes had restarted within the last 90 ms, and node 1 had lost its boot record.
+  The fault "altered values" stopped node 2 until the others would catch up, but the disk check of node 1 needed an answer from node 2.
+  `canLoseDisk` is now false during the disk check of another node. The seed then skips that injection, and passes.
