@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -73,26 +72,5 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				require.NoError(t, store.Close())
 			})
 		}
-	}
-}
-
-func TestInodeNumberOfAnEarlierReleaseCountsUntilTheActivation(t *testing.T) {
-	identity := "inode 7, born 0.000000000"
-	c := startCluster(t, 1, Options{GetFileIdentity: func(string, string) (string, error) { return identity, nil }})
-	c.waitForLeader(c.nodes)
-	for _, step := range []struct {
-		version  codec.Version
-		identity string
-		isCopy   bool
-	}{
-		{codec.Version3, "inode 7, generation 1", false},
-		{codec.Version3, identity, false}, // The node has returned to that release.
-		{codec.Version4, "inode 7, generation 1", false},
-		{codec.Version4, "inode 7, generation 2", true},
-	} {
-		identity = step.identity
-		c.restartInVersion(step.version, c.nodes, nil)
-		require.Equal(t, step.isCopy, c.nodes[0].host.suspicion.isDiskSuspect, "%+v", step)
-		c.RunFor(time.Second)
 	}
 }

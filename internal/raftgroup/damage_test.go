@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -181,38 +180,6 @@ func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
 	for _, node := range []*testNode{victim, lagging} {
 		c.waitUntilApplied(node, index)
 		require.Contains(t, node.readState(t), fmt.Sprintf("%010d=acknowledged", index))
-	}
-}
-
-// A suspect learner sends more position queries than a voter sends pre-votes.
-func TestRebuildCopiesAStaleLearnerAtMostOnce(t *testing.T) {
-	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 130 * time.Millisecond {
-		c, lost, followers := startFilledCluster(t, 4, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
-		victim, current, learner := followers[0], followers[1], followers[2]
-		c.waitUntilApplied(learner, c.commitMembershipChange(lost, learner.getGroup().ID, raftpb.ConfChangeAddLearnerNode))
-		learner.Crash()
-		c.commitValues(lost, 5)
-		c.RunFor(3 * time.Second)
-		for _, node := range []*testNode{lost, victim, current} {
-			node.Crash()
-		}
-		c.RunFor(time.Second)
-		c.InitialVersion = codec.Version3
-		staleTransfers := map[uint64]bool{}
-		c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
-			if request, isChunkRequest := message.(*chunkRequest); isChunkRequest && to == learner.id {
-				staleTransfers[request.Transfer] = true
-			}
-			_, isRaftMessage := message.(*raftMessage)
-			return !isRaftMessage || victim.hasAlarm(cluster.AlarmDamaged, false)
-		}
-		c.restartNodes(victim, current)
-		c.restartOnCopy(learner, learner.copyDisk())
-		c.RunFor(4*time.Second + offset) // The victim truncates its log again.
-		flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
-		c.waitUntil("the alarm is resolved", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
-		require.Equal(t, codec.Version3, learner.Loop.GetActiveVersion())
-		require.LessOrEqual(t, len(staleTransfers), 1)
 	}
 }
 

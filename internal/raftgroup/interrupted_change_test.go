@@ -20,7 +20,7 @@ import (
 
 var changeSeedCount = flag.Int("change-seeds", 100, "the number of seeds of TestPowerLossAtAnyStepOfAReplacement")
 
-var supportedVersions = []codec.Version{codec.Version3, codec.Version4, codec.MaxVersion}
+var supportedVersions = []codec.Version{codec.MinActiveVersion, codec.MaxVersion}
 
 // restartInVersion cuts the power of all nodes, and starts running. Those of copied get a copy of their disk.
 func (c *testCluster) restartInVersion(version codec.Version, running, copied []*testNode) {

@@ -23,8 +23,7 @@ func TestDeposedLeaderDoesNotConfirmACopy(t *testing.T) {
 		version       codec.Version
 		lacksElection bool
 	}{
-		"released format":                    {codec.Version3, false},
-		"released format, lacks an election": {codec.Version3, true},
+		"released format, lacks an election": {codec.MinActiveVersion, true},
 		"newest format, lacks an election":   {codec.MaxVersion, true},
 	} {
 		t.Run(name, func(t *testing.T) {

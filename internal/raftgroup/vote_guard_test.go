@@ -121,25 +121,6 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 	}
 }
 
-func TestCopyWaitsForItsPeersInTheReleasedFormat(t *testing.T) {
-	c := startCopiedCluster(t)
-	for _, node := range c.witnesses {
-		node.Crash()
-	}
-	c.RunFor(time.Second)
-	c.InitialVersion = codec.Version3
-	c.restartNodes(append(c.witnesses, c.stale)...)
-	c.restartOnCopy(c.copied, c.oldDisk)
-	c.requireNoLeader()
-	expectedID := c.copied.host.suspicion.ID
-	c.restartNodes(c.copied)
-	c.requireNoLeader()
-	require.Equal(t, expectedID, c.copied.host.suspicion.ID)
-	c.restartNodes(c.holder)
-	c.requireEntryOnAllReplicas()
-	require.Equal(t, codec.Version3, c.copied.Loop.GetActiveVersion())
-}
-
 // Status would otherwise allow the stop of another node.
 func TestWaitingReplicaIsInactiveToItsLeader(t *testing.T) {
 	c := startCluster(t, 3, Options{})

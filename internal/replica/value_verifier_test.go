@@ -135,21 +135,6 @@ func TestReplicaWithAnAlteredKeyIsRebuilt(t *testing.T) {
 	require.Len(t, c.callNode(victim, request).(*wire.ScanReply).KeyValues, 1)
 }
 
-func TestValueThatIsAlteredInAnAppendIsRepairedWithoutARead(t *testing.T) {
-	c := startClusterInVersion(t, codec.Version4) // In later versions the follower drops the append.
-	c.putKey()
-	c.AlterMessage = func(message wire.Message, data []byte) {
-		_, isWrite := message.(*wire.WriteRequest)
-		if offset := bytes.Index(data, checkedValue); offset >= 0 && !isWrite {
-			data[offset+len(checkedValue)-1] ^= 1
-			c.AlterMessage = nil
-		}
-	}
-	c.putCheckedValue()
-	c.RunFor(3 * tickInterval)
-	require.True(t, slices.ContainsFunc(c.followers, func(n *testNode) bool { return n.hasAlarm(cluster.AlarmAlteredValue, true) }))
-}
-
 func newAlteredValue() []byte {
 	value := bytes.Clone(checkedValue)
 	value[len(value)-1] ^= 1

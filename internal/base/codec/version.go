@@ -18,17 +18,19 @@ const (
 	Version3 Version = 3
 	// Version4 is the newest version of release v0.4.0.
 	Version4 Version = 4
-	// Version5 is not released yet.
+	// Version5 is the newest version of release v0.5.0.
 	Version5 Version = 5
+	// Version6 is not released yet.
+	Version6 Version = 6
 
 	// MinVersion is the lowest version that this program decodes. Stored data may have it, and so do the
 	// first messages of a v0.3.0 node that starts without data.
 	MinVersion = Version2
 	// MinActiveVersion is the lowest version that this program runs in. Its formats need no check.
-	MinActiveVersion = Version3
-	MaxVersion       = Version5
+	MinActiveVersion = Version5
+	MaxVersion       = Version6
 	// ReleasedVersion and all earlier versions never change.
-	ReleasedVersion = Version4
+	ReleasedVersion = Version5
 )
 
 // An encoding above Version2 starts with its version as a varint that is padded to two bytes. Every

@@ -11,7 +11,7 @@ import (
 
 type addedCommand struct {
 	BeginIngest
-	_ struct{} `since:"4"`
+	_ struct{} `since:"6"`
 }
 
 func TestVersionIsActivatedOnlyIfEveryNodeAcceptsIt(t *testing.T) {
@@ -19,14 +19,14 @@ func TestVersionIsActivatedOnlyIfEveryNodeAcceptsIt(t *testing.T) {
 	newCommand := addedCommand{}
 	require.ErrorIs(t, checkCommandVersion(state, newCommand), ErrConflict)
 
-	activation := ActivateVersion{Version: codec.Version4, Nodes: []NodeVersion{{1, codec.Version4}, {2, codec.Version4}, {3, codec.Version4}}}
+	activation := ActivateVersion{Version: codec.Version6, Nodes: []NodeVersion{{1, codec.Version6}, {2, codec.Version6}, {3, codec.Version6}}}
 	_, _, err := ApplyCommand(state, activation)
 	require.ErrorContains(t, err, "node 4 has not confirmed")
-	activation.Nodes = append(activation.Nodes, NodeVersion{4, codec.Version3})
-	require.ErrorContains(t, checkCommandVersion(state, activation), "node 4 accepts format version 3 at most")
+	activation.Nodes = append(activation.Nodes, NodeVersion{4, codec.Version5})
+	require.ErrorContains(t, checkCommandVersion(state, activation), "node 4 accepts format version 5 at most")
 
-	activation.Nodes[3].MaxVersion = codec.Version4
-	state = applyAll(t, state, activation, ActivateVersion{Version: codec.Version3, Nodes: activation.Nodes})
-	require.Equal(t, codec.Version4, state.GetFormatVersion())
+	activation.Nodes[3].MaxVersion = codec.Version6
+	state = applyAll(t, state, activation, ActivateVersion{Version: codec.Version5, Nodes: activation.Nodes})
+	require.Equal(t, codec.Version6, state.GetFormatVersion())
 	require.NoError(t, checkCommandVersion(state, newCommand))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
@@ -80,10 +79,6 @@ func retrySplit(t *testing.T, version codec.Version) error {
 
 func TestRetryOfASplitKeepsALaterMove(t *testing.T) {
 	require.NoError(t, retrySplit(t, codec.Version5))
-}
-
-func TestKnownIssueRetryOfASplitAppliesTwiceInFormat4(t *testing.T) {
-	knownissue.ExpectFailure(t, retrySplit(t, codec.Version4), "replaced by a later one")
 }
 
 func TestRetryOfACancelKeepsALaterMove(t *testing.T) {

@@ -73,19 +73,6 @@ func TestLateCopyOfACallWithoutEffectChangesNothing(t *testing.T) {
 	require.False(t, state.FindShard(2).IsDraining)
 }
 
-// Replicas of v0.4.0 know no fence, so only format version 5 can refuse a command that the first copy did not propose.
-func TestKnownIssueLateCancelTakesEffectInFormat4(t *testing.T) {
-	c := newCluster(t, 1, 4)
-	c.options.MaxVersion = codec.Version4
-	c.startAllNodes()
-	sendCancel := c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
-	require.NoError(t, sendCancel(nil))
-	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
-	c.restartCatalogLeader()
-	require.NoError(t, sendCancel(nil))
-	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodProgress, admin.Goal{DrainedNode: firstStorageID}, nil), "was cancelled")
-}
-
 // deliverAbandonedCalls returns an error if a call takes effect whose only copy arrives after a later call.
 func deliverAbandonedCalls(t *testing.T, version codec.Version) error {
 	c := newCluster(t, 1, 4)
@@ -111,10 +98,6 @@ func deliverAbandonedCalls(t *testing.T, version codec.Version) error {
 
 func TestAbandonedCallDoesNotRevertALaterCall(t *testing.T) {
 	require.NoError(t, deliverAbandonedCalls(t, codec.Version5))
-}
-
-func TestKnownIssueAbandonedCallRevertsALaterCallInFormat4(t *testing.T) {
-	knownissue.ExpectFailure(t, deliverAbandonedCalls(t, codec.Version4), "MinRetention is 1s and IsDraining is true")
 }
 
 // The program of v0.4.0 sends no CallID, so nothing dates its call.

@@ -11,9 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -41,33 +39,6 @@ func (c *testCluster) storePods() {
 
 func TestRepairAndDrainWaitForASpareWithEnoughSpace(t *testing.T) {
 	checkRepairAndDrainWaitForSpace(t, func() *testCluster { return startCluster(t, 2, 6) })
-}
-
-func TestRepairAndDrainUseASpareThatIsLowOnSpaceInFormat4(t *testing.T) {
-	checkRepairAndDrainWaitForSpace(t, func() *testCluster {
-		c := newCluster(t, 2, 6)
-		c.InitialVersion, c.options.MaxVersion = 0, codec.Version4
-		c.startAllNodes()
-		return c
-	})
-}
-
-// A node of v0.4.0 sends the same report in format version 4.
-func TestKnownIssueRepairOmitsASpareThatIsLowOnSpaceInFormat3(t *testing.T) {
-	c := newCluster(t, 2, 6)
-	c.InitialVersion, c.options.MaxVersion = 0, codec.Version3
-	c.startAllNodes()
-	c.storePods()
-	shards := c.getStatus().Shards
-	c.setFreeSpace(lowSpacePercent, shards[1].Replicas...)
-	c.RunFor(5 * time.Second)
-	c.stopNode(shards[0].Replicas[0])
-	c.RunFor(2 * deadNodeTimeout)
-	var violation error
-	if status := c.getStatus(); slices.Equal(shards[0].Replicas, status.Shards[0].Replicas) {
-		violation = fmt.Errorf("shard 1 is not repaired: %v", status.Problems)
-	}
-	knownissue.ExpectFailure(t, violation, "no spare node has the disk space")
 }
 
 func checkRepairAndDrainWaitForSpace(t *testing.T, startTestCluster func() *testCluster) {
