@@ -1,6 +1,6 @@
 # J14: a lease ID that was never issued is accepted
 
-**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed for clusters that are founded in format 5, except for reserved IDs. Open after an upgrade, a restore or a catalog recovery.
+**Found by** [the work on the etcd API](../etcd-api-boundary.md), by reading. **State:** fixed. An ID that a gateway has reserved counts as granted.
 
 - **How it showed:** one in 65,536 arbitrary IDs passed for a lease, and its key got the TTL that the ID encodes. kube-apiserver sends only IDs that it was granted.
 - **Cause:** a lease had no state, and its ID has 16 bits of checksum.
@@ -15,6 +15,12 @@
 In v0.4.0, a grant changes only a counter in one gateway's memory, which starts at a random value. Take two runs that differ only in whether an ID was granted,
 and upgrade both before its first use. Their stored state is equal. That release promises that any gateway accepts a granted ID at any time, so both runs must accept it.
 The same holds for a catalog recovery, which may have lost the last reservations, and for a restore, since the source may have granted IDs after the backup.
+
+## Tracking now always resumes
+
+That argument rests on the promise "at any time", which no API server needs: it reuses a lease for 60 s. The promise now ends at a restore or a catalog recovery, which keep the record.
+A cluster without one counts grants from format 6, and refuses other IDs ten minutes later, by the catalog's replicated elapsed time. In format 5, replicas of v0.5.0 would diverge.
+An API server that keeps running through a restore can fail its writes with a TTL for up to 60 s after its last grant. The test is `TestUpgradedClusterRefusesUnreservedLeasesAfterTheGracePeriod`.
 
 ## An import discarded the record
 

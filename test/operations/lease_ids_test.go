@@ -69,5 +69,5 @@ func TestClusterAcceptsOnlyItsOwnLeaseIDs(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	source.RequireSubcommand(t, "backup", backupPath)
 	destination.RequireSubcommand(t, "restore", backupPath)
-	require.Equal(t, len(ids), countAccepted(destination), "restored keys keep their lease IDs")
+	require.Equal(t, 1, countAccepted(destination), "a restore grants no lease")
 }

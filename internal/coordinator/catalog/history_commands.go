@@ -52,6 +52,7 @@ type recordSample struct {
 func (c recordSample) apply(t *transaction) error {
 	t.timeline = t.timeline.addSample(c.Sample, t.CompactRevision)
 	t.advanceCompaction()
+	t.advanceLeaseTracking()
 	return nil
 }
 
@@ -136,8 +137,8 @@ type FinishIngest struct {
 	CompactRevision domain.Revision
 	// ImportedRevision replaces State.ImportedRevision.
 	ImportedRevision domain.Revision `json:",omitempty" since:"3"`
-	// IsImport keeps State.Leases, because an import copies no lease.
-	IsImport bool `json:",omitempty" since:"5"`
+	// KeepsLeases is false only in the log entries of earlier releases, whose restores cleared State.Leases.
+	KeepsLeases bool `json:"IsImport,omitempty" since:"5"`
 }
 
 func (c FinishIngest) apply(t *transaction) error {
@@ -151,8 +152,7 @@ func (c FinishIngest) apply(t *transaction) error {
 	}
 	t.IsIngesting, t.IngestRevision, t.ImportedRevision = false, max(t.IngestRevision, c.Revision), c.ImportedRevision
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.CompactRevision)
-	// After a restore, clients hold the lease IDs of its source. An abort has no HistoryFloor.
-	if c.HistoryFloor != 0 && !c.IsImport {
+	if c.HistoryFloor != 0 && !c.KeepsLeases {
 		t.Leases = cluster.Leases{}
 	}
 	// Earlier samples would date ingested revisions to before the ingest.

@@ -2,9 +2,24 @@ package catalog
 
 import (
 	"maps"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
+
+// leaseGracePeriod is how long IDs from before the counting stay valid. kube-apiserver reuses a lease for 1 minute.
+const leaseGracePeriod = 10 * time.Minute
+
+// advanceLeaseTracking sets Leases.IsTracked once the catalog has counted all grants for leaseGracePeriod.
+func (t *transaction) advanceLeaseTracking() {
+	switch leases := &t.Leases; {
+	case leases.IsTracked || !t.CountsLeases():
+	case leases.GraceEnd == 0:
+		leases.GraceEnd = t.timeline.Elapsed + leaseGracePeriod
+	case t.timeline.Elapsed >= leases.GraceEnd:
+		leases.IsTracked, leases.GraceEnd = true, 0
+	}
+}
 
 // reserveLeases reserves Count serial numbers for leases of Seconds. Result.Value is the first.
 type reserveLeases struct {
@@ -13,7 +28,7 @@ type reserveLeases struct {
 }
 
 func (c reserveLeases) apply(t *transaction) error {
-	if !t.Leases.IsTracked || c.Count <= 0 {
+	if !t.CountsLeases() || c.Count <= 0 {
 		return nil
 	}
 	counter, counts := t.Leases.GetCounter(c.Seconds), map[int64]int64{}

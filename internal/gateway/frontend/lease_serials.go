@@ -53,7 +53,7 @@ func (s *leaseSerials) getLeases() cluster.Leases { return s.view.GetState().Lea
 
 // allocateSerial returns the serial number for a grant.
 func (s *leaseSerials) allocateSerial(task *eventloop.Task, seconds int64) (uint32, error) {
-	for deadline := s.loop.GetTime() + leaseQueueTimeout; s.getLeases().IsTracked; {
+	for deadline := s.loop.GetTime() + leaseQueueTimeout; s.view.GetState().CountsLeases(); {
 		counter := s.getLeases().GetCounter(seconds)
 		unused := s.ranges[counter]
 		if unused.next < unused.end {

@@ -261,7 +261,7 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 		command.HistoryFloor = revision
 	}
 	command.CompactRevision = command.HistoryFloor
-	command.IsImport = state.GetFormatVersion() >= codec.Version5 && (request.HistoryFloor > 0 || request.HistoryFloor == ImportWithoutHistory)
+	command.KeepsLeases = true
 	_, err = s.Catalog.Execute(task, command)
 	if errors.Is(err, catalog.ErrConflict) {
 		return ErrReplaced

@@ -146,7 +146,7 @@ type Hub struct {
 	// overlapReads serves the topics with hasExcessOverlap, which would otherwise delay the reads of all others.
 	overlapReads *readScheduler
 	statistics   Statistics
-	// buffers is the parent of all budgets that Options.BufferBytes sizes. It has no limit of its own.
+	// buffers is the parent of the budgets of events, cached values and sources. It has no limit of its own.
 	buffers *flowcontrol.Budget
 	// eventMemory is charged by events, and cachedValues by the valueCache of each feed.
 	eventMemory, cachedValues *flowcontrol.Budget
@@ -178,7 +178,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.buffers = flowcontrol.NewBudget(flowcontrol.Unlimited)
 	h.eventMemory, h.cachedValues = h.buffers.NewChild(h.options.BufferBytes*5/4, 1), h.buffers.NewChild(h.options.BufferBytes/cacheBufferShare, 1)
 	h.events, h.admission = merge.NewPool(h.eventMemory), newAdmission(h)
-	h.unread, h.watchMemory = h.buffers.NewChild(h.options.BufferBytes, 1), h.options.newWatchMemory()
+	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)

@@ -240,7 +240,7 @@ func (p *planner) initializeState(reports []Report) {
 		Version:   previous.Version, FormatVersion: p.selectFormatVersion(reports), KeyPrefix: p.options.KeyPrefix,
 		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
-		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
+		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs), Leases: cluster.Leases{IsTracked: true, Counts: previous.Leases.Counts},
 	}
 	revision := p.findCatalogRevision(reports)
 	for _, recovery := range s.Recoveries {
