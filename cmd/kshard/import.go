@@ -22,7 +22,7 @@ type importFlags struct {
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "import (--source-endpoints HOST:PORT,... | --abort)",
+		Use:   "import --source-endpoints HOST:PORT,... [--abort]",
 		Short: "Copy a live etcd into an empty cluster, with its revisions and TTLs",
 		Long: `Copy a live etcd into a running, empty cluster, and follow its changes until the cut-over:
 
@@ -32,14 +32,17 @@ func newImportCommand() *cobra.Command {
   4. Wait for this command to exit with status 0.
   5. Start the API servers with --etcd-servers set to the gateways.
 
-Without --cutover-file, step 3 is omitted. etcd is only read, so before step 5 the API servers
-can return to it at any time. The cluster refuses clients until the import has finished. An
-interrupted import can be repeated.`,
+Without --cutover-file, step 3 is omitted. The cluster refuses clients until the import has finished.
+An interrupted import can be repeated.
+
+The cut-over makes etcd read-only with its CORRUPT alarm, so that a forgotten API server loses no
+write. An import that fails reverts that, as does --abort with --source-endpoints. Before step 5,
+"etcdctl alarm disarm" lets the API servers return to etcd.`,
 		Example: `  kshard import --endpoints 10.0.0.7:2379 --cutover-file /tmp/cutover \
     --source-endpoints https://10.0.1.1:2379 --source-cacert /etc/kubernetes/pki/etcd/ca.crt \
     --source-cert /etc/kubernetes/pki/apiserver-etcd-client.crt \
     --source-key /etc/kubernetes/pki/apiserver-etcd-client.key
-  kshard import --abort --endpoints 10.0.0.7:2379`,
+  kshard import --abort --endpoints 10.0.0.7:2379 --source-endpoints 10.0.1.1:2379`,
 		Args: cobra.NoArgs,
 	}
 	f, isAbort := &importFlags{target: addConnectionFlags(command), source: connectionFlags{flagPrefix: "source-"}}, addAbortFlag(command)
@@ -53,10 +56,17 @@ interrupted import can be repeated.`,
 	flags.DurationVar(&f.options.QuietPeriod, "quiet-period", 15*time.Second, "how long etcd must have had no write before the cut-over")
 	flags.BoolVar(&f.options.VerifiesKeysOnly, "verify-keys-only", false, "compare keys and revisions but no values, for less load on etcd")
 	command.MarkFlagsOneRequired("source-endpoints", "abort")
-	command.MarkFlagsMutuallyExclusive("source-endpoints", "abort")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *isAbort {
+		if *isAbort && len(f.source.endpoints) == 0 {
 			return f.target.runAbort(command)
+		} else if *isAbort {
+			return f.runWithConnections(command, func(source *transfer.Etcd, cluster *transfer.Cluster) error {
+				err := cluster.AbortImport(command.Context(), source)
+				if err == nil {
+					fmt.Fprintln(command.OutOrStdout(), abortedMessage+", and etcd has no import's alarm")
+				}
+				return err
+			})
 		}
 		return f.runImport(command)
 	}
@@ -76,7 +86,15 @@ func (f *importFlags) runImport(command *cobra.Command) error {
 	} else if f.cutoverFile != "" && f.options.IsCutoverRequested() {
 		return fmt.Errorf("--cutover-file %q already exists; remove it, and create it again to start the cut-over", f.cutoverFile)
 	}
-	ctx, reporter := command.Context(), newTransferReporter(command)
+	reporter := newTransferReporter(command)
+	return f.runWithConnections(command, func(source *transfer.Etcd, cluster *transfer.Cluster) error {
+		result, err := cluster.Import(command.Context(), source, f.options, reporter)
+		return reporter.printResult("imported and verified", result, err)
+	})
+}
+
+func (f *importFlags) runWithConnections(command *cobra.Command, run func(*transfer.Etcd, *transfer.Cluster) error) error {
+	ctx := command.Context()
 	f.source.timeout = f.target.timeout
 	source, err := f.source.connectEtcd(ctx)
 	if err != nil {
@@ -88,6 +106,5 @@ func (f *importFlags) runImport(command *cobra.Command) error {
 		return err
 	}
 	defer cluster.Close()
-	result, err := cluster.Import(ctx, source, f.options, reporter)
-	return reporter.printResult("imported and verified", result, err)
+	return run(source, cluster)
 }

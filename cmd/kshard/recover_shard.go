@@ -10,7 +10,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
@@ -93,15 +92,6 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if r.request.IsFilling && plan.Successor == 0 && r.cluster.GetFormatVersion() < codec.Version4 {
-		var status admin.Status
-		if err := r.callAdmin(command.Context(), admin.MethodStatus, admin.StatusRequest{}, &status); err != nil {
-			return err
-		}
-		if err := checkNodesForFill(status.Nodes); err != nil {
-			return err
-		}
-	}
 	guard, err := r.cluster.NewControllerGuard(command.Context(), plan.Spans, newTransferReporter(command))
 	if err == nil && (plan.Successor == 0 || plan.IsFilling) {
 		err = r.confirmPlan(command, plan, guard)
@@ -119,23 +109,6 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "done: shard %d has replaced shard %d\n", plan.Successor, r.request.Shard)
-	return nil
-}
-
-// checkNodesForFill takes the nodes of a cluster in format version 3. There the controller of an earlier release
-// can move the keys of an unfinished fill, which then refuse its writes permanently. A gateway of v0.3.0 lacks
-// the operations with which this command ends a fill.
-func checkNodesForFill(nodes []admin.Node) error {
-	for _, node := range nodes {
-		if node.IsLive && slices.Contains(node.Roles, string(cluster.RoleCoordinator)) && node.MaxFormatVersion < codec.Version5 {
-			return fmt.Errorf("--backup needs format version %d, and coordinator %d could move the shard's keys before that; "+
-				"start the lost nodes empty, run this release on all coordinators without --max-format-version, and repeat the command", codec.Version4, node.ID)
-		}
-		if node.IsLive && slices.Contains(node.Roles, string(cluster.RoleGateway)) && node.MaxFormatVersion < codec.Version4 {
-			return fmt.Errorf("--backup needs format version %d, which gateway %d does not accept; "+
-				"start the lost nodes empty, run this release on all gateways without --max-format-version, and repeat the command", codec.Version4, node.ID)
-		}
-	}
 	return nil
 }
 

@@ -33,6 +33,8 @@ func addAbortFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("abort", false, "delete the data of an unfinished restore or import, and open the empty cluster to clients")
 }
 
+const abortedMessage = "aborted: the cluster is empty and serves clients"
+
 func (c *connectionFlags) runAbort(command *cobra.Command) error {
 	cluster, err := c.connectCluster(command.Context())
 	if err != nil {
@@ -42,7 +44,8 @@ func (c *connectionFlags) runAbort(command *cobra.Command) error {
 	if err := cluster.Abort(command.Context()); err != nil {
 		return err
 	}
-	fmt.Fprintln(command.OutOrStdout(), "aborted: the cluster is empty and serves clients")
+	fmt.Fprintln(command.OutOrStdout(), abortedMessage)
+	fmt.Fprintln(command.ErrOrStderr(), "An import that had begun its cut-over has left etcd read-only.", transfer.DisarmAdvice)
 	return nil
 }
 

@@ -36,6 +36,7 @@ func (s *system) measureCommands(b *testing.B) figures {
 		timeCommand("backup", etcdctl, "snapshot", "save", backupPath, "--endpoints", s.endpoints[0])
 		timeCommand("restore", etcdutl, "snapshot", "restore", backupPath, "--data-dir", filepath.Join(directory, "restored"))
 		timeCommand("import", harness.BuildKshard(b), "import", "--source-endpoints", s.endpoints[0], "--quiet-period", "1s", targetEndpoints)
+		harness.RequireCommand(b, etcdctl, "alarm", "disarm", endpoints)
 		learner, err := s.newClient(b, s.endpoints).MemberAddAsLearner(b.Context(), []string{"http://" + harness.FormatLoopbackAddress(harness.ReservePorts(b, 1))})
 		require.NoError(b, err)
 		timeCommand("node remove", etcdctl, "member", "remove", strconv.FormatUint(learner.Member.ID, 16), endpoints)

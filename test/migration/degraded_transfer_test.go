@@ -5,11 +5,9 @@ import (
 	"io"
 	"net"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,28 +59,4 @@ func TestExportLoadsObjectNearSizeLimit(t *testing.T) {
 	cluster.RequireSubcommand(t, "backup", path)
 	require.Zero(t, startSubcommand(t, []string{endpoint}, "restore", path, "--to-etcd", "--allow-lower-revisions").WaitForExit(t))
 	require.Len(t, listObjects(t, harness.NewClient(t, []string{endpoint}), 0), 1)
-}
-
-func TestImportWaitsForPausedMemberOutsideItsEndpoints(t *testing.T) {
-	t.Parallel()
-	const memberCount = 3
-	cluster, port := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), harness.ReservePorts(t, 2*memberCount)
-	getURL := func(offset int) string { return "http://" + harness.FormatLoopbackAddress(port+offset) }
-	var lastMember *harness.Process
-	for index := range memberCount {
-		directory, clientURL := t.TempDir(), getURL(memberCount+index)
-		lastMember = harness.StartProcess(t, filepath.Join(directory, "etcd.log"), harness.BuildEtcd(t), "--name="+strconv.Itoa(index), "--data-dir="+filepath.Join(directory, "data"),
-			"--listen-client-urls="+clientURL, "--advertise-client-urls="+clientURL, "--listen-peer-urls="+getURL(index), "--initial-advertise-peer-urls="+getURL(index),
-			"--initial-cluster=0="+getURL(0)+",1="+getURL(1)+",2="+getURL(2))
-	}
-	require.Empty(t, listObjects(t, harness.NewClient(t, []string{getURL(2*memberCount - 1)}), 0))
-	lastMember.PauseThreads(t)
-	defer lastMember.Kill()
-	require.Empty(t, listObjects(t, harness.NewClient(t, []string{getURL(memberCount)}), 0))
-	startTime := time.Now()
-	running := startImport(t, cluster, getURL(memberCount))
-	running.requestCutover(t)
-	require.Zero(t, running.WaitForExit(t))
-	require.Contains(t, running.ReadLog(t), getURL(2*memberCount-1))
-	require.Greater(t, time.Since(startTime), 5*time.Second, "the quiet period of 1 s must grow by a factor of 5")
 }

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -14,20 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
-
-// An API server that uses only the unavailable member may still run.
-func TestImportWaitsForClientsOfUnavailableMember(t *testing.T) {
-	t.Parallel()
-	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
-	running := startImport(t, cluster, endpoint+","+harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)))
-	running.requestCutover(t)
-	var violation error
-	if running.WaitForExit(t) == 0 {
-		violation = errors.New("the import exited with status 0")
-	}
-	require.Contains(t, running.ReadLog(t), "cannot be detected")
-	knownissue.ExpectFailure(t, violation, "exited with status 0")
-}
 
 func TestImportKeepsHistoryAtRevisionsThatBothClustersIssued(t *testing.T) {
 	t.Parallel()

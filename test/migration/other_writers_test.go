@@ -18,6 +18,8 @@ func TestImportFailsIfEtcdIsWrittenWhileItFinishes(t *testing.T) {
 	resumeCoordinators := pauseCoordinators(t, cluster, cluster.GetStatus(t))
 	running.requestCutover(t)
 	waitForOutput(t, running.Process, "opening the cluster")
+	requireFence(t, endpoint)
+	disarmAlarms(t, endpoint)
 	putValue(t, harness.NewClient(t, []string{endpoint}), getPodKey(0), "late")
 	resumeCoordinators()
 	require.Equal(t, 1, running.WaitForExit(t))

@@ -42,24 +42,14 @@ func TestLeaseAnswersDuringElectionAreNotTrusted(t *testing.T) {
 	require.WithinDuration(t, time.Now().Add(time.Hour), expiries[7].latest, 10*time.Minute)
 }
 
-func TestOutageRestartsQuietPeriodAfterClientBackoff(t *testing.T) {
+func TestOutageRestartsQuietPeriod(t *testing.T) {
 	startTime := time.Now()
 	availability := etcdAvailability{writableTime: startTime, probeTime: startTime}
 	for _, probe := range []struct{ second, term, expectedSecond uint64 }{
-		{1, 2, 0}, {2, 2, 0}, {3, 3, 4}, {23, 3, 43}, {24, 4, 43}, {1000, 4, 1144},
+		{1, 2, 0}, {2, 2, 0}, {3, 3, 0}, {23, 3, 23}, {24, 4, 23}, {1000, 4, 1000},
 	} {
 		probeTime := startTime.Add(time.Duration(probe.second) * time.Second)
 		availability.recordSuccess(nil, probe.term, probeTime, probeTime)
 		require.Equal(t, time.Duration(probe.expectedSecond)*time.Second, availability.writableTime.Sub(startTime))
 	}
-}
-
-func TestReturnOfOneMemberRestartsQuietPeriod(t *testing.T) {
-	startTime := time.Now()
-	// A probeTime in the future stands for other members that answer throughout.
-	monitor := &etcdMonitor{availability: etcdAvailability{probeTime: startTime.Add(time.Hour)}, endpointErrors: make([]error, 1), failureTimes: map[int]time.Time{}}
-	monitor.recordProbe(0, nil, 0, startTime.Add(-time.Minute), context.DeadlineExceeded)
-	require.Zero(t, monitor.getAvailability().writableTime)
-	monitor.recordProbe(0, nil, 2, startTime, nil)
-	require.GreaterOrEqual(t, monitor.getAvailability().writableTime.Sub(startTime), time.Minute)
 }

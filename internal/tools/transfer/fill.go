@@ -46,9 +46,6 @@ func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspa
 // GetID returns the cluster ID.
 func (c *Cluster) GetID() uint64 { return c.state.ClusterID }
 
-// GetFormatVersion returns the version that was active when the connection opened.
-func (c *Cluster) GetFormatVersion() codec.Version { return c.state.GetFormatVersion() }
-
 // IsSourceOf reports whether file is a backup of this cluster, also from before a recovery of its catalog.
 func (c *Cluster) IsSourceOf(file *File) bool {
 	return file.Manifest.ClusterID == c.state.ClusterID || slices.Contains(c.state.FormerClusterIDs, file.Manifest.ClusterID)

@@ -51,6 +51,9 @@ type importer struct {
 	lastWrite domain.KeyValue
 	writeTime time.Time
 	monitor   *etcdMonitor
+	fence     fenceState
+	// fenceAttemptCount is the number of requests that activateFence has sent.
+	fenceAttemptCount int
 	// compared is the source's version at the start of the last complete comparison.
 	compared sourceVersion
 	// lastScan is the last complete scan, whose samples bound the pages of the next one.
@@ -68,16 +71,21 @@ type importer struct {
 }
 
 // Import copies source into the empty cluster with its revisions, follows it until the cut-over,
-// verifies the copy, and opens the cluster to clients. It only reads from source.
+// verifies the copy, and opens the cluster to clients. After a success, source refuses all writes.
 func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOptions, reporter Reporter) (Result, error) {
 	if source.clusterID == c.state.ClusterID {
 		return Result{}, errors.New("--source-endpoints and --endpoints name the same cluster")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	monitor, err := source.startMonitor(ctx)
-	if err != nil {
+	// The monitor outlasts an interruption, so that releaseSource avoids failing members.
+	monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopMonitor()
+	monitor := source.startUncheckedMonitor(monitorContext)
+	if response, err := source.listAlarms(ctx); err != nil {
 		return Result{}, err
+	} else if slices.ContainsFunc(response.Alarms, isFence) {
+		reporter.ReportMessage("%v", errEarlierFence)
 	}
 	hasNamespaces, namespacePrefix := false, c.state.KeyPrefix+namespaceType
 	checkScan := newEtcdScan(source.getRange, c.state.KeyPrefix, true)
@@ -94,32 +102,23 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
-		return result, explainInterruption(err)
+		return result, fmt.Errorf("%w\n%s", explainInterruption(err), i.releaseSource(ctx))
 	}
-	if err := i.checkSourceUnchanged(ctx); err != nil {
+	if err := i.verifyFence(ctx); err != nil {
 		return result, fmt.Errorf("the cluster serves etcd's state at revision %d, but: %w", i.revision, err)
 	}
 	return result, nil
 }
 
-// checkSourceUnchanged fails if a client wrote to the source while the import was opening the cluster.
-func (i *importer) checkSourceUnchanged(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
-	defer cancel()
-	current, err := i.readSourceRevision(ctx)
-	for received := i.revision; err == nil && received < current; err = cmp.Or(err, ctx.Err()) {
-		var versions []domain.KeyValue
-		if versions, err = i.receiveChanges(ctx); len(versions) > 0 {
-			received = versions[len(versions)-1].ModRevision
-		}
-	}
-	if i.lastWrite.ModRevision > i.revision {
-		return fmt.Errorf("key %q was then written to etcd at revision %d; stop every API server, and import into a new cluster", i.lastWrite.Key, i.lastWrite.ModRevision)
-	}
-	return err
-}
-
 func (i *importer) run(ctx context.Context) (result Result, err error) {
+	// No ingest has this ID. The call shows before the outage whether etcd permits it to change alarms.
+	err = i.source.removeFence(ctx, i.id+1)
+	if err == nil && i.target.state.IsIngesting {
+		err = i.source.removeFence(ctx, i.target.state.IngestID)
+	}
+	if err != nil {
+		return result, err
+	}
 	// The cluster now refuses clients, so none holds a revision of the empty cluster above this one.
 	described, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
 	if err == nil {
@@ -156,10 +155,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	if err := i.waitForCutover(ctx); err != nil {
 		return result, err
 	}
-	i.reporter.ReportMessage("etcd is quiet at revision %d; opening the cluster", i.revision)
-	if err := i.monitor.getProbeErrors(); err != nil {
-		i.reporter.ReportMessage("warning: an API server that uses only an unavailable etcd member cannot be detected; make sure that it is stopped: %v", err)
-	}
+	i.reporter.ReportMessage("etcd is read-only at revision %d; opening the cluster", i.revision)
 	reportIssuedRevision()
 	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
 	historyFloor := max(i.historyFloor, findIssuedRevision(&described, i.revision)+1)
@@ -167,6 +163,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 		historyFloor = ingest.ImportWithoutHistory
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
+	i.fence = fencePermanent
 	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
 	return result, err
 }

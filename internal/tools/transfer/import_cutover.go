@@ -23,13 +23,16 @@ func (i *importer) getSourceVersion() sourceVersion {
 	return sourceVersion{i.lastWrite.ModRevision, i.source.watchGeneration.Load()}
 }
 
-// waitForCutover follows the source until the target provably equals it, and no client writes to it.
+// waitForCutover follows the source until the target provably equals it, and no client can write to it.
 func (i *importer) waitForCutover(ctx context.Context) error {
 	for noticeTime := (time.Time{}); ; {
 		if err := i.followSource(ctx); err != nil {
 			return err
 		}
 		if !i.IsCutoverRequested() {
+			if i.fence != fenceAbsent {
+				return errors.New("--cutover-file was removed during the cut-over")
+			}
 			if len(i.leasedKeys) > 0 {
 				// A shard's clock stands still during an election, so the cut-over reads the stored deadlines again.
 				i.leasedKeys, i.compared.writeRevision = nil, -1
@@ -81,15 +84,8 @@ func (i *importer) checkCutover(ctx context.Context) error {
 			return err
 		}
 	}
-	// The limit exceeds each delay at the default period, and keeps a shorter period short.
-	const maxDelayFactor = 4
-	delay := min(i.monitor.getMemberDelay(i.writeTime, time.Now()), maxDelayFactor*i.QuietPeriod)
 	if err := i.checkQuietPeriod(i.QuietPeriod); err != nil {
 		return err
-	}
-	if remaining := time.Until(i.writeTime.Add(i.QuietPeriod + delay)); remaining > 0 {
-		return errors.Join(fmt.Errorf("%w for %v, because an unavailable etcd member may block the writes of a running API server",
-			errCutoverDelayed, remaining.Round(time.Second)), i.monitor.getProbeErrors())
 	}
 	if err := i.correctDeadlines(ctx); err != nil {
 		return err
@@ -98,17 +94,33 @@ func (i *importer) checkCutover(ctx context.Context) error {
 	if err := i.checkQuietPeriod(i.QuietPeriod); err != nil {
 		return err
 	}
-	// Silence may also mean that the watch lags.
-	if err := i.catchUp(ctx); err != nil {
+	// Silence may also mean that the watch lags, and a running API server must not be fenced for that.
+	if err := i.checkComparison(ctx); err != nil {
 		return err
 	}
-	if i.getSourceVersion() != i.compared {
-		return i.newActiveWriterError()
+	if err := i.activateFence(ctx); err != nil {
+		return err
+	}
+	if err := i.checkComparison(ctx); err != nil {
+		return err
+	}
+	if err := i.verifyFence(ctx); err != nil {
+		return err
 	}
 	return i.checkLastCorrection()
 }
 
-// checkQuietPeriod returns nil if clients could write to the source for period, and have not.
+// checkComparison catches up, and returns errCutoverDelayed if a client has written since the last comparison.
+func (i *importer) checkComparison(ctx context.Context) error {
+	err := i.catchUp(ctx)
+	if err == nil && i.getSourceVersion() != i.compared {
+		return i.newActiveWriterError()
+	}
+	return err
+}
+
+// checkQuietPeriod returns nil if clients could write to the source for period, and have not. It only spares
+// a running API server the fence: no write depends on it.
 func (i *importer) checkQuietPeriod(period time.Duration) error {
 	switch availability := i.monitor.getAvailability(); {
 	case !availability.isAvailable():
@@ -117,8 +129,7 @@ func (i *importer) checkQuietPeriod(period time.Duration) error {
 	case availability.probeTime.Sub(i.writeTime) < period:
 		return i.newActiveWriterError()
 	case period > 0 && availability.probeTime.Sub(availability.writableTime) < period:
-		return fmt.Errorf("%w for %v after an outage or an election of etcd, in which a running API server would reconnect and write; "+
-			"stop any etcd member that keeps restarting",
+		return fmt.Errorf("%w for %v after an outage of etcd, in which a running API server could not write",
 			errCutoverDelayed, time.Until(availability.writableTime.Add(i.QuietPeriod)).Round(time.Second))
 	}
 	return nil

@@ -31,7 +31,7 @@ func (*idleMember) Get(context.Context, string, ...clientv3.OpOption) (*clientv3
 }
 
 func (*idleMember) AlarmList(context.Context) (*clientv3.AlarmResponse, error) {
-	return &clientv3.AlarmResponse{Header: &pb.ResponseHeader{}}, nil
+	return &clientv3.AlarmResponse{Header: &pb.ResponseHeader{}, Alarms: []*pb.AlarmMember{{MemberID: getFenceID(0), Alarm: pb.AlarmType_CORRUPT}}}, nil
 }
 
 func (m *idleMember) TimeToLive(context.Context, clientv3.LeaseID, ...clientv3.LeaseOption) (*clientv3.LeaseTimeToLiveResponse, error) {
@@ -53,7 +53,7 @@ func runCutover(t *testing.T, onFirstCorrection func(*idleMember, *etcdMonitor))
 	source := &Etcd{client: &clientv3.Client{KV: member, Lease: member, Maintenance: member}}
 	// A probeTime in the future stands for a quiet period that has passed.
 	monitor := &etcdMonitor{availability: etcdAvailability{member: source, term: 2, probeTime: time.Now().Add(time.Hour)}}
-	i := &importer{source: source, monitor: monitor, reporter: testLogReporter{t: t}, leasedKeys: map[string]leasedKey{"key": {lease: 7}}}
+	i := &importer{fence: fenceActive, source: source, monitor: monitor, reporter: testLogReporter{t: t}, leasedKeys: map[string]leasedKey{"key": {lease: 7}}}
 	var lastCorrection atomic.Pointer[domain.KeyValue]
 	state := cluster.State{ClusterID: 1, FormatVersion: codec.Version5, Routing: keyspace.Table{{Shard: 1}}}
 	i.target = connectToFakeGateway(t, state, func(request *ingest.Request) (ingest.Reply, error) {
