@@ -46,6 +46,7 @@ write. An import that fails reverts that, as does --abort with --source-endpoint
 		Args: cobra.NoArgs,
 	}
 	f, isAbort := &importFlags{target: addConnectionFlags(command), source: connectionFlags{flagPrefix: "source-"}}, addAbortFlag(command)
+	f.target.addAcceptFlag(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&f.source.endpoints, "source-endpoints", nil, "HOST:PORT of one or more etcd members")
 	flags.StringVar(&f.source.authorityFile, "source-cacert", "", "CA bundle that verifies the etcd members")

@@ -49,6 +49,7 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 	command.Flags().BoolVar(&r.request.IsEmpty, "empty", false, "start the new shard without any key")
 	command.Flags().StringVar(&r.confirmation, "confirm", "", confirmHelp)
 	command.Flags().BoolVar(&r.allowsOtherCluster, "allow-other-cluster", false, "accept a --backup with another cluster ID")
+	r.addAcceptFlag(command)
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("SHARD", arguments[0])

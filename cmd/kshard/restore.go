@@ -47,6 +47,7 @@ owners, and would delete their restored dependents.`,
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
 	command.Flags().BoolVar(&flags.allowsLowerRevisions, "allow-lower-revisions", false, "with --to-etcd, accept an etcd whose revision has not been raised")
 	command.Flags().BoolVar(&flags.allowsPartial, "allow-partial", false, "load a backup that has skipped unreachable shards")
+	flags.addAcceptFlag(command)
 	flags.merge = addMergeFlags(command)
 	for _, selector := range []string{"namespace", "prefix"} {
 		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision", selector)

@@ -16,7 +16,16 @@ func (c *connectionFlags) connectCluster(ctx context.Context) (*transfer.Cluster
 	if err != nil {
 		return nil, err
 	}
-	return transfer.Connect(ctx, client, c.timeout)
+	cluster, err := transfer.Connect(ctx, client, c.timeout)
+	if err == nil && c.checklist != nil {
+		cluster.Checklist = c.checklist
+	}
+	return cluster, err
+}
+
+func (c *connectionFlags) addAcceptFlag(command *cobra.Command) {
+	c.checklist = &transfer.Checklist{}
+	command.Flags().Var(c.checklist, "accept-unverified", "go on although the command cannot complete these checks, which its refusal names")
 }
 
 // connectEtcd is connectCluster for flags that name an etcd cluster.

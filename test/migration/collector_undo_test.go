@@ -75,16 +75,17 @@ func TestUndoBesideUndetectedCollectorFailsExactlyIfObjectsVanish(t *testing.T) 
 // All values are encrypted and outside key_prefix, so only revisions and deletions reveal the garbage collector.
 func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	t.Parallel()
+	const acceptFlag = "--accept-unverified=owners,readability,deletions"
 	p := startControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{}), "--etcd-prefix=/other/prefix", createEncryptionFlag(t, `"*.*"`))
 	path := filepath.Join(t.TempDir(), "test.backup")
 	p.startManager("--leader-elect=false")
 	p.createOwnerChain("default", "chain")
 	p.RequireSubcommand(t, "backup", path)
 	p.deleteOwnerChain("default", "chain")
-	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/", "--controller-manager-stopped")
+	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/", "--controller-manager-stopped", acceptFlag)
 	p.manager.Kill()
 
-	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain", "--controller-manager-stopped"}
+	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain", "--controller-manager-stopped", acceptFlag}
 	command := startSubcommand(t, p.Endpoints, arguments...)
 	waitForOutput(t, command, "has no lease")
 	command.PauseThreads(t)

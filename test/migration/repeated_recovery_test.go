@@ -34,7 +34,7 @@ func TestOwnersAreCheckedAfterRecoveryOfTwoShards(t *testing.T) {
 	_, arguments := planShardRecovery(t, cluster, "3", "--empty")
 	requireFailure(t, cluster, "you state that every instance is stopped", "recover", "shard", "3", "--empty")
 
-	require.Contains(t, cluster.RequireSubcommand(t, arguments...), "repeat this command once all shards serve")
+	requireFailure(t, cluster, "repeat this command once all shards serve", arguments...)
 	_, arguments = planShardRecovery(t, cluster, "4", "--empty")
 	cluster.RequireSubcommand(t, arguments...)
 	require.Contains(t, cluster.RequireSubcommand(t, "recover", "shard", "3", "--empty"), fmt.Sprintf("orphan %q", orphanKey))

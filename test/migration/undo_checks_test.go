@@ -32,16 +32,21 @@ func TestOverwriteNamesLiveObjectsThatLoseTheirOwner(t *testing.T) {
 	for name, value := range map[string]string{
 		"shop/dependent": encodeObject("1", "new"), "shop/shared": encodeObject("2", "new", "3"), "shop/unrelated": encodeObject("3", "absent"),
 		"shop/encrypted": encryptedValue, "other/encrypted": encryptedValue,
+		"shop/compressed": compressedValue, "shop/cbor": "\xd9\xd9\xf7\xa0", "shop/future": "future", "shop/malformed": "k8s\x00\x12\x7f\x0a",
 	} {
 		putValue(t, client, secretPrefix+name, value)
 	}
 	before, arguments := listObjects(t, client, 0), []string{"restore", path, "--prefix", ownerKey, "--overwrite"}
-	requireFailure(t, cluster, "may delete 2 newer objects", arguments...)
+	requireFailure(t, cluster, "may delete 6 newer objects", arguments...)
 	require.Equal(t, before, listObjects(t, client, 0))
+	var expected []string
+	for _, name := range []string{"cbor", "compressed", "dependent", "encrypted", "future", "malformed"} {
+		expected = append(expected, fmt.Sprintf("orphan %q", secretPrefix+"shop/"+name))
+	}
 	for _, flag := range []string{"--dry-run", "--allow-orphans"} {
 		output := cluster.RequireSubcommand(t, append(arguments, flag)...)
 		require.Contains(t, output, "1 overwritten")
-		require.Equal(t, []string{`orphan "/registry/secrets/shop/dependent"`, `orphan "/registry/secrets/shop/encrypted"`}, regexp.MustCompile(`orphan ".*`).FindAllString(output, -1))
+		require.Equal(t, expected, regexp.MustCompile(`orphan ".*`).FindAllString(output, -1))
 	}
 }
 

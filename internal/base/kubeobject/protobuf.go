@@ -1,29 +1,34 @@
 package kubeobject
 
 import (
-	"bytes"
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The field numbers that the built-in types share.
-const metadataField, specField = 1, 2
+const metadataField, specField, statusField = 1, 2, 3
 
-// rawField holds the object in a runtime.Unknown.
-const rawField = 2
+// The field numbers of the envelope, a runtime.Unknown. rawField holds the object.
+const typeMetaField, rawField, contentEncodingField, contentTypeField = 1, 2, 3, 4
 
 const protobufPrefix = "k8s\x00"
 
 // message is an encoded protobuf message.
 type message []byte
 
-// unwrapObject returns the object in value's runtime.Unknown envelope, or nil.
-func unwrapObject(value []byte) message {
-	if envelope, isProtobuf := bytes.CutPrefix(value, []byte(protobufPrefix)); isProtobuf {
-		return message(envelope).getBytes(rawField)
+// areWellFormed reports whether each message consists of complete fields. It does not check nested messages.
+func areWellFormed(messages ...message) bool {
+	for _, rest := range messages {
+		for len(rest) > 0 {
+			_, _, length := protowire.ConsumeField(rest)
+			if length < 0 {
+				return false
+			}
+			rest = rest[length:]
+		}
 	}
-	return nil
+	return true
 }
 
 // listFields yields each occurrence of a field, without its tag and its length prefix.

@@ -11,10 +11,13 @@ import (
 const nodePortPrefix, clusterIPPrefix = "node port ", "cluster IP "
 
 // AddAllocations sets the bits of allocations, from ParseServiceAllocations, in a RangeAllocation in protobuf. It
-// skips those outside its range.
-func AddAllocations(value []byte, allocations []string) (result []byte, isChanged bool) {
+// skips those outside its range. It returns the new value, or nil if no bit has changed.
+func (o *Object) AddAllocations(allocations []string) ([]byte, error) {
 	const rangeField, dataField = 2, 3
-	object := unwrapObject(value)
+	if o.fields == nil {
+		return nil, ErrOpaque
+	}
+	object, isChanged := o.fields, false
 	bitmap := new(big.Int).SetBytes(object.getBytes(dataField))
 	for _, allocation := range allocations {
 		if index := findBitIndex(string(object.getBytes(rangeField)), allocation); index >= 0 && bitmap.Bit(index) == 0 {
@@ -22,10 +25,10 @@ func AddAllocations(value []byte, allocations []string) (result []byte, isChange
 		}
 	}
 	if !isChanged {
-		return value, false
+		return nil, nil
 	}
-	envelope := message(value[len(protobufPrefix):]).replaceBytes(rawField, object.replaceBytes(dataField, bitmap.Bytes()))
-	return append([]byte(protobufPrefix), envelope...), true
+	envelope := o.envelope.replaceBytes(rawField, object.replaceBytes(dataField, bitmap.Bytes()))
+	return append([]byte(protobufPrefix), envelope...), nil
 }
 
 // findBitIndex returns a negative index unless allocation is in valueRange, which is like "30000-32767" or "10.0.0.0/24".

@@ -36,6 +36,8 @@ const (
 
 // Cluster is a connection to the gateways of a kshard cluster. It is safe for concurrent use.
 type Cluster struct {
+	// Checklist may be replaced before the first operation.
+	Checklist *Checklist
 	// state and revision are as of Connect.
 	state    *cluster.State
 	revision domain.Revision
@@ -52,7 +54,7 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 	etcdClient, connection := clientv3.NewCtxClient(ctx), gateways.GetEtcdConnection()
 	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
 	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
-	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
+	c := &Cluster{Checklist: &Checklist{}, gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
 	var reply ingest.Reply
 	connectContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

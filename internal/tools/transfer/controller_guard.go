@@ -21,7 +21,7 @@ const (
 	controllerLeaseSuffix = "/leases/kube-system/kube-controller-manager"
 	// controllerObjectSuffix belongs to an object that kube-controller-manager creates in every cluster.
 	controllerObjectSuffix = "/serviceaccounts/kube-system/default"
-	// defaultLeaseDuration is the default of --leader-elect-lease-duration. It applies to an encrypted Lease.
+	// defaultLeaseDuration is the default of --leader-elect-lease-duration. It applies to an opaque Lease.
 	defaultLeaseDuration = 15 * time.Second
 	// reactionDelay covers a standby's next attempt to acquire the Lease, at most 4.4 s by default, and
 	// the first deletion by a running garbage collector.
@@ -31,7 +31,7 @@ const (
 
 // ControllerGuard detects a kube-controller-manager that runs while a command changes objects without the
 // API servers. Its garbage collector deletes an object whose owners are absent, and remembers deleted
-// owners until it restarts. The guard compares revisions, so it works on encrypted values.
+// owners until it restarts. The guard compares revisions, so it works on opaque values.
 type ControllerGuard struct {
 	cluster  *Cluster
 	reporter Reporter
@@ -46,8 +46,10 @@ type leaseState struct {
 	duration    time.Duration
 	// isUnreadable is set if the search has skipped a shard that is lost or does not answer.
 	isUnreadable bool
-	// hasControllerObject shows that kube-controller-manager has run. It is valid only if key is empty.
+	// hasControllerObject shows that kube-controller-manager has run. It is valid only if key is empty or isOpaque is set.
 	hasControllerObject bool
+	// isOpaque is set if duration is only assumed.
+	isOpaque bool
 }
 
 // NewControllerGuard reads the Lease of kube-controller-manager. It does not read lostSpans, and the guard checks
@@ -64,6 +66,8 @@ func (c *Cluster) NewControllerGuard(ctx context.Context, lostSpans []keyspace.S
 // nothing, unless the operator states that it is stopped.
 func (g *ControllerGuard) CheckDetectability() error {
 	switch {
+	case g.lease.isOpaque && g.lease.hasControllerObject:
+		return fmt.Errorf("cannot check that kube-controller-manager is stopped, because the duration of its lease is unknown: %w", kubeobject.ErrOpaque)
 	case g.lease.key != "":
 	case g.lease.isUnreadable:
 		return errors.New("cannot check that kube-controller-manager is stopped, because a shard that may hold its lease is unreachable")
@@ -102,7 +106,12 @@ func (c *Cluster) findControllerLease(ctx context.Context, lostSpans []keyspace.
 	case lease.key != "":
 		var object domain.KeyValue
 		object, err = c.client.getObject(ctx, lease.key)
-		lease.duration = cmp.Or(max(kubeobject.ParseLeaseDuration(object.Value), 0), defaultLeaseDuration)
+		duration, parseErr := parseField(object.Value, (*kubeobject.Object).ParseLeaseDuration)
+		lease.duration, lease.isOpaque = cmp.Or(max(duration, 0), defaultLeaseDuration), parseErr != nil
+		lease.hasControllerObject = lease.hasControllerObject || kubeobject.HasKubernetesHeader(object.Value)
+		if err == nil && lease.isOpaque && !lease.hasControllerObject {
+			err = searchSpans(keyspace.NewKeySpan(c.state.KeyPrefix + controllerObjectSuffix))
+		}
 	case !lease.isUnreadable:
 		err = searchSpans(keyspace.NewKeySpan(c.state.KeyPrefix + controllerObjectSuffix))
 	}
@@ -194,8 +203,11 @@ func (g *ControllerGuard) listDeletedKeys(ctx context.Context, objects []expecte
 	for index, expected := range objects {
 		group.startRequest(expected.byteCount, func() error {
 			actual, err := g.cluster.client.getObject(ctx, expected.key)
-			if !actual.IsLive() || actual.CreateRevision > expected.revision || kubeobject.ParseMetadata(actual.Value).HasDeletionTimestamp {
+			if state := getDeletionState(&actual); !actual.IsLive() || actual.CreateRevision > expected.revision || state == deletionStarted {
 				keys[index] = expected.key
+			} else if state == deletionUnknown && actual.ModRevision > expected.revision && g.CheckDetectability() != nil {
+				// Otherwise the Lease shows whether the garbage collector can have made this write.
+				g.cluster.Checklist.addUnverified(Deletions, "key %q changed during the command: %v", expected.key, kubeobject.ErrOpaque)
 			}
 			return err
 		})

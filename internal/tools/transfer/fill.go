@@ -27,18 +27,31 @@ type FillSource struct {
 	spans  []keyspace.Span
 }
 
-// OpenFillSource checks the whole file, and that the cluster can store its objects in the sorted spans.
+// OpenFillSource checks the whole file, and that the cluster can store and serve its objects in the sorted spans.
 func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
 	source, digest := &FillSource{file: file, spans: spans}, sha256.New()
-	totals, err := visitPages(ctx, source.readPages, 1, reporter, "checking", func(_ context.Context, page []domain.KeyValue) error {
+	saved, written, sizes := newFormatSet(c.state.GetLayout()), newFormatSet(c.state.GetLayout()), sizeCheck{cluster: c}
+	selected := source.selectObjects(observePages(file.readPages(), func(page []domain.KeyValue) {
+		for index := range page {
+			saved.addHeader(&page[index])
+		}
+	}))
+	totals, err := visitPages(ctx, selected, 1, reporter, "checking", func(ctx context.Context, page []domain.KeyValue) error {
 		for _, object := range page {
 			if err := ingest.CheckVersion(c.state.GetLayout(), &object); err != nil {
 				return err
 			}
 			digest.Write(codec.Append(nil, &object))
+			written.addObject(&object)
 		}
-		return nil
+		return sizes.checkPage(ctx, page)
 	})
+	if err == nil {
+		err = c.checkReadability(ctx, file, written, saved, spans)
+	}
+	if err == nil {
+		err = c.Checklist.checkBeforeWrites(reporter)
+	}
 	source.ObjectCount, source.Digest = totals.ObjectCount, digest.Sum(nil)
 	return source, err
 }
@@ -51,13 +64,15 @@ func (c *Cluster) IsSourceOf(file *File) bool {
 	return file.Manifest.ClusterID == c.state.ClusterID || slices.Contains(c.state.FormerClusterIDs, file.Manifest.ClusterID)
 }
 
-func (s *FillSource) readPages(yield func([]domain.KeyValue, error) bool) {
-	for page, err := range s.file.readPages() {
-		page = slices.DeleteFunc(page, func(object domain.KeyValue) bool {
-			return !slices.ContainsFunc(s.spans, keyspace.NewKeySpan(object.Key).Overlaps)
-		})
-		if !yield(page, err) {
-			return
+func (s *FillSource) selectObjects(source pages) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for page, err := range source {
+			page = slices.DeleteFunc(page, func(object domain.KeyValue) bool {
+				return !slices.ContainsFunc(s.spans, keyspace.NewKeySpan(object.Key).Overlaps)
+			})
+			if !yield(page, err) {
+				return
+			}
 		}
 	}
 }
@@ -65,7 +80,7 @@ func (s *FillSource) readPages(yield func([]domain.KeyValue, error) bool) {
 // FillShard returns nil once the successor of the lost shard holds exactly the objects of source, and accepts
 // no others. Until then it may be repeated, also with another source.
 func (c *Cluster) FillShard(ctx context.Context, shard domain.ShardID, source *FillSource, reporter Reporter) error {
-	differences := listDifferences(source.readPages, func(yield func(domain.KeyValue, error) bool) {
+	differences := listDifferences(source.selectObjects(source.file.readPages()), func(yield func(domain.KeyValue, error) bool) {
 		for _, span := range source.spans {
 			for page, err := range c.readObjects(ctx, ingest.Request{Operation: ingest.ReadFilled, ID: c.state.ClusterID, Span: span}) {
 				if err != nil {

@@ -51,6 +51,7 @@ type importer struct {
 	lastWrite domain.KeyValue
 	writeTime time.Time
 	monitor   *etcdMonitor
+	sizes     sizeCheck
 	fence     fenceState
 	// fenceAttemptCount is the number of requests that activateFence has sent.
 	fenceAttemptCount int
@@ -99,7 +100,7 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
 	}
-	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
+	i := &importer{sizes: sizeCheck{cluster: c}, monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
 		return result, fmt.Errorf("%w\n%s", explainInterruption(err), i.releaseSource(ctx))
@@ -215,11 +216,22 @@ func (r sectionReporter) ReportProgress(step string, section Totals) {
 	r.Reporter.ReportProgress(step, r.addEarlierSections(section))
 }
 
+// prepareVersions checks the sizes of versions, and adds their deadlines.
+func (i *importer) prepareVersions(ctx context.Context, versions []domain.KeyValue) error {
+	if err := i.sizes.checkPage(ctx, versions); err != nil {
+		return err
+	}
+	if err := i.target.Checklist.checkVerified(i.reporter); err != nil {
+		return err
+	}
+	return i.source.addDeadlines(ctx, versions)
+}
+
 func (i *importer) copySection(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
 	return i.target.storeSnapshot(ctx, i.id, func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range scan.readSection(ctx, i.revision, sectionDuration) {
 			if err == nil {
-				err = i.source.addDeadlines(ctx, page)
+				err = i.prepareVersions(ctx, page)
 			}
 			if !yield(page, err) || err != nil {
 				return

@@ -52,7 +52,7 @@ func (i *importer) storeChanges(ctx context.Context) error {
 	}
 	versions = slices.DeleteFunc(versions, func(version domain.KeyValue) bool { return !i.copyScan.hasPassedKey(version.Key) })
 	stored, mergedRevision := mergeChangesOfRevision(versions)
-	if err := i.source.addDeadlines(ctx, stored); err != nil {
+	if err := i.prepareVersions(ctx, stored); err != nil {
 		return err
 	}
 	if err := i.target.storeVersions(ctx, i.id, stored); err != nil {

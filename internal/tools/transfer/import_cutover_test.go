@@ -97,12 +97,15 @@ func TestCutoverSendsATTLAgainThatMayHaveArrivedLate(t *testing.T) {
 	require.Greater(t, correction.Version, int64(1))
 }
 
-func TestPermanentlySlowCorrectionsDoNotBlockTheCutover(t *testing.T) {
+func TestPermanentlySlowCorrectionsFailTheImportUnlessAccepted(t *testing.T) {
 	i := &importer{
+		target:  &Cluster{Checklist: &Checklist{}},
 		monitor: &etcdMonitor{}, reporter: testLogReporter{t: t}, leasedKeys: map[string]leasedKey{"key": {lease: 7}}, expiryReadTime: time.Now().Add(-time.Minute),
 	}
 	for range maxSlowCorrectionCount {
 		require.ErrorIs(t, i.checkLastCorrection(), errCutoverDelayed)
 	}
+	require.ErrorContains(t, i.checkLastCorrection(), "--accept-unverified ttls")
+	require.NoError(t, i.target.Checklist.Set("ttls"))
 	require.NoError(t, i.checkLastCorrection())
 }

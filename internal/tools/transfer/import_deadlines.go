@@ -20,7 +20,7 @@ const (
 	deadlineCallKeyCount = 1024
 	// clockTolerance covers the interval of a shard's clock entries, and the drift between machines.
 	clockTolerance = time.Second
-	// maxSlowCorrectionCount limits the repetitions, so that an import over a permanently slow link finishes.
+	// maxSlowCorrectionCount limits the repetitions, so that an import over a permanently slow link ends.
 	maxSlowCorrectionCount = 3
 )
 
@@ -77,9 +77,9 @@ func (i *importer) checkLastCorrection() error {
 		i.slowCorrectionCount++
 		return fmt.Errorf("%w for another correction of the TTLs, because the last one took %v", errCutoverDelayed, elapsed.Round(time.Second))
 	default:
-		i.reporter.ReportMessage("warning: the last correction of the TTLs took %v, so they may differ from etcd's by that much more", elapsed.Round(time.Second))
+		i.target.Checklist.addUnverified(TTLs, "the last correction of the TTLs took %v, so they may differ from etcd's by that much more", elapsed.Round(time.Second))
 	}
-	return nil
+	return i.target.Checklist.checkVerified(i.reporter)
 }
 
 // addClockLags adds to i.leasedKeys the time for which the clock of their shard has stood still since the

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,8 +48,8 @@ type MergeOptions struct {
 }
 
 // MergeFile writes the selected objects of file to the running cluster as ordinary client writes, and
-// verifies that they remain. It deletes nothing, and changes nothing before it has checked the whole file and
-// that kube-controller-manager is stopped. It is not atomic, and may be repeated. It returns the count of each action.
+// verifies that they remain. It deletes nothing, and changes nothing before it has checked the whole file, that
+// kube-controller-manager is stopped, and in a dry run that it can verify the result. It is not atomic, and may be repeated. It returns the count of each action.
 func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
 	m := newMerger(c, file, options, reporter)
 	locations, err := m.checkPreconditions(ctx)
@@ -56,7 +57,9 @@ func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOption
 		return nil, err
 	}
 	err = m.mergeObjects(ctx, locations, "restoring")
-	if err == nil && !m.IsDryRun {
+	if err == nil && m.IsDryRun {
+		err = m.checkPlannedWrites(ctx)
+	} else if err == nil {
 		err = m.verifyAllocations(ctx)
 	}
 	for _, message := range m.messages {
@@ -77,7 +80,7 @@ func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOption
 func newMerger(cluster *Cluster, file *File, options MergeOptions, reporter Reporter) *merger {
 	return &merger{
 		MergeOptions: options, cluster: cluster, file: file, reporter: reporter, counts: map[Action]int64{}, graph: newOwnershipGraph(),
-		replacedOwners: newReplacedOwners(cluster.state.GetLayout()),
+		replacedOwners: newReplacedOwners(cluster.state.GetLayout()), writtenFormats: newFormatSet(cluster.state.GetLayout()), opaqueDependents: map[string]string{},
 	}
 }
 
@@ -101,12 +104,13 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 	} else if len(selected.unmatchedSelectors) > 0 {
 		return nil, fmt.Errorf("the backup has no object in %s; nothing was changed", strings.Join(selected.unmatchedSelectors, " or "))
 	}
+	m.savedFormats = selected.savedFormats
 	if !m.IsDryRun {
 		if err := m.checkControllerManager(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if selected.hasServices || selected.hasIPAddresses {
+	if selected.hasAllocations {
 		if m.serviceHolders, err = m.cluster.readServiceAllocations(ctx); err != nil {
 			return nil, err
 		}
@@ -114,7 +118,7 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 	if err := m.checkNamespaces(ctx, selected); err != nil {
 		return nil, err
 	}
-	return selected.locations, m.checkOverwrites(ctx, selected.locations)
+	return selected.locations, m.checkDryRun(ctx, selected.locations)
 }
 
 // checkCompleteness fails if an object was not written, or will be deleted when kube-controller-manager starts.
@@ -123,9 +127,15 @@ func (m *merger) checkCompleteness(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = m.checkLiveDependents(ctx, m); m.IsDryRun {
+	err = m.checkLiveDependents(ctx, m)
+	unverifiedErr := m.cluster.Checklist.checkVerified(m.reporter)
+	if m.IsDryRun {
+		if unverifiedErr != nil {
+			m.reporter.ReportMessage("without --dry-run, the command would refuse: %v", unverifiedErr)
+		}
 		return err
 	}
+	err = errors.Join(err, unverifiedErr)
 	if lostOwnerCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent, are being deleted or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount))
 	}
@@ -165,9 +175,10 @@ func splitPagesByType(layout keyspace.Layout, source pages) pages {
 // merger is one run of MergeFile. Only mergeObject is called concurrently.
 type merger struct {
 	MergeOptions
-	cluster  *Cluster
-	file     *File
-	reporter Reporter
+	cluster      *Cluster
+	file         *File
+	reporter     Reporter
+	savedFormats *formatSet
 	// guard is nil in a dry run.
 	guard *ControllerGuard
 	fence undoFence
@@ -185,6 +196,10 @@ type merger struct {
 	expected       []expectedObject
 	messages       []string
 	replacedOwners *replacedOwners
+	// writtenFormats is collected only in a dry run.
+	writtenFormats *formatSet
+	// opaqueDependents maps a namespace to the lowest key in it whose restored value is opaque.
+	opaqueDependents map[string]string
 	// restoredAllocations has the node ports and cluster IPs of the restored Services.
 	restoredAllocations []string
 	hasRestoredBitmap   bool
@@ -192,40 +207,48 @@ type merger struct {
 	restoredLeaseRevision domain.Revision
 }
 
+// addOpaque records that postcondition depends on the value of key, which the command cannot read.
+func (m *merger) addOpaque(postcondition Postcondition, key string) {
+	if m.savedFormats.isKubernetes {
+		m.cluster.Checklist.addUnverified(postcondition, "key %q: %v", key, kubeobject.ErrOpaque)
+	}
+}
+
 func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
 	action, result, err := m.writeObject(ctx, object, lease)
 	if err != nil {
 		return fmt.Errorf("restore key %q: %w", object.Key, err)
 	}
-	metadata := kubeobject.ParseMetadata(result.Value)
+	metadata, parseErr := kubeobject.Parse(result.Value)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.recordAction(object.Key, action)
-	m.addOwner(metadata)
+	// The dependents of an object that is being deleted will follow it.
+	if parseErr == nil && !metadata.HasDeletionTimestamp {
+		m.graph.addOwner(metadata.UID)
+	}
 	if action == ActionKeep || action == ActionConflict || action == ActionTerminating {
 		return nil
 	}
-	if m.Overwrites {
-		m.replacedOwners.restoredKeys[object.Key] = true
+	m.replacedOwners.restoredKeys[object.Key] = true
+	if m.IsDryRun && action != ActionIdentical {
+		m.writtenFormats.addObject(object)
 	}
 	if strings.HasSuffix(object.Key, controllerLeaseSuffix) {
 		m.restoredLeaseRevision = max(m.restoredLeaseRevision, result.ModRevision)
 	}
 	m.recordAllocations(object)
-	if metadata.HasDeletionTimestamp {
+	if parseErr == nil && metadata.HasDeletionTimestamp {
 		m.messages = append(m.messages, fmt.Sprintf("warning: %q is being deleted in the backup, so Kubernetes will delete it again; to keep it, restore an earlier state", object.Key))
 	} else if object.Deadline == 0 {
-		m.graph.addDependent(object.Key, metadata)
+		if parseErr == nil {
+			m.graph.addDependent(object.Key, metadata)
+		} else if namespace := m.replacedOwners.getNamespace(object.Key); mayHaveOwnership(object) {
+			m.opaqueDependents[namespace] = min(cmp.Or(m.opaqueDependents[namespace], object.Key), object.Key)
+		}
 		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision, len(object.Value)})
 	}
 	return nil
-}
-
-// addOwner ignores an object that is being deleted, because its dependents will follow.
-func (m *merger) addOwner(metadata kubeobject.Metadata) {
-	if !metadata.HasDeletionTimestamp {
-		m.graph.addOwner(metadata.UID)
-	}
 }
 
 func (m *merger) recordAction(key string, action Action) {
@@ -271,8 +294,25 @@ func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease
 	}
 }
 
-func isTerminating(object *domain.KeyValue) bool {
-	return kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
+// isOnlyTerminating reports whether Kubernetes is deleting version, and may not be deleting other.
+func (m *merger) isOnlyTerminating(version, other *domain.KeyValue) bool {
+	state := getDeletionState(version)
+	if state == deletionNone || getDeletionState(other) == deletionStarted {
+		return false
+	}
+	if state == deletionUnknown {
+		m.addOpaque(Deletions, version.Key)
+	}
+	return state == deletionStarted
+}
+
+// wouldResumeDeletion reports whether overwriting current with saved would make Kubernetes delete the object.
+func (m *merger) wouldResumeDeletion(saved, current *domain.KeyValue) bool {
+	// An API server never removes a deletionTimestamp, so an earlier version of an object has none that the current one lacks.
+	if getDeletionState(saved) == deletionUnknown && hasSameUID(current, saved) {
+		return false
+	}
+	return m.isOnlyTerminating(saved, current)
 }
 
 func (m *merger) selectAction(object, current *domain.KeyValue) Action {
@@ -280,11 +320,11 @@ func (m *merger) selectAction(object, current *domain.KeyValue) Action {
 	case current.IsLive() && bytes.Equal(current.Value, object.Value):
 		return ActionIdentical
 	case current.IsLive() && !m.Overwrites:
-		if isTerminating(current) && !isTerminating(object) {
+		if m.isOnlyTerminating(current, object) {
 			return ActionTerminating
 		}
 		return ActionKeep
-	case current.IsLive() && isTerminating(object) && !isTerminating(current):
+	case current.IsLive() && m.wouldResumeDeletion(object, current):
 		return ActionTerminating
 	case m.guard != nil && strings.HasSuffix(object.Key, controllerLeaseSuffix) && current.ModRevision > m.guard.lease.modRevision:
 		return ActionKeep // The guard's final check must see this write.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
@@ -29,19 +28,53 @@ func (m *merger) checkManifest() error {
 
 // checkNamespaces refuses a terminating Namespace, whose objects kube-controller-manager deletes when it starts.
 func (m *merger) checkNamespaces(ctx context.Context, selected selectedObjects) error {
-	for name, isTerminatingInBackup := range selected.namespaces {
+	for name, savedState := range selected.namespaces {
 		current, err := m.cluster.client.getObject(ctx, m.cluster.state.KeyPrefix+namespaceType+name)
 		isReplaced := !current.IsLive() || m.Overwrites
 		switch {
 		case err != nil:
 			return err
-		case isTerminating(&current):
+		case getDeletionState(&current) == deletionStarted:
 			return fmt.Errorf("namespace %q is Terminating, so Kubernetes would delete the restored objects; nothing was changed. Let kube-controller-manager finish the deletion first", name)
-		case isTerminatingInBackup && isReplaced:
+		case savedState == deletionStarted && isReplaced:
 			return fmt.Errorf("namespace %q is already Terminating in the backup; nothing was changed. Save an earlier state with `kshard backup --time`", name)
+		case getDeletionState(&current) == deletionUnknown || (savedState == deletionUnknown && isReplaced):
+			m.addOpaque(Deletions, m.cluster.state.KeyPrefix+namespaceType+name)
 		}
 	}
 	return nil
+}
+
+// checkDryRun refuses the merge if a dry run finds new orphans, or a result that the command cannot verify. After the
+// writes, a repeated command would not know the removed UIDs, and would find live objects in each restored format.
+func (m *merger) checkDryRun(ctx context.Context, locations []objectLocation) error {
+	if m.IsDryRun {
+		return nil
+	}
+	dryRun := newMerger(m.cluster, m.file, MergeOptions{IsDryRun: true, Overwrites: m.Overwrites}, m.reporter)
+	dryRun.serviceHolders, dryRun.savedFormats = m.serviceHolders, m.savedFormats
+	err := dryRun.mergeObjects(ctx, locations, "checking the writes")
+	if err == nil {
+		err = dryRun.checkPlannedWrites(ctx)
+	}
+	if err == nil {
+		_, err = dryRun.reportOrphans(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was changed", err)
+	}
+	if err := m.checkLiveDependents(ctx, dryRun); err != nil {
+		return fmt.Errorf("%w\nNothing was changed. Pass --allow-orphans to accept the deletion of listed objects", err)
+	}
+	return m.cluster.Checklist.checkBeforeWrites(m.reporter)
+}
+
+// checkPlannedWrites follows mergeObjects in a dry run.
+func (m *merger) checkPlannedWrites(ctx context.Context) error {
+	if err := m.checkAllocationSources(ctx); err != nil {
+		return err
+	}
+	return m.cluster.checkReadability(ctx, m.file, m.writtenFormats, m.savedFormats, nil)
 }
 
 func (m *merger) checkControllerManager(ctx context.Context) (err error) {
@@ -64,43 +97,4 @@ func (c *Cluster) readCurrentObjects(ctx context.Context, span keyspace.Span) pa
 		return func(yield func([]domain.KeyValue, error) bool) { yield(nil, err) }
 	}
 	return c.readObjects(ctx, ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: described.Revision, Span: span})
-}
-
-// reportOrphans reports the merged objects whose owners are all absent. lostOwnerCount omits those whose
-// owners are absent or terminating in the backup too, which the garbage collector was about to delete.
-func (m *merger) reportOrphans(ctx context.Context) (lostOwnerCount int, err error) {
-	unresolved, saved := map[uidHash]bool{}, map[uidHash]bool{}
-	for _, orphan := range m.graph.listOrphans() {
-		for _, owner := range orphan.owners {
-			unresolved[owner] = true
-		}
-	}
-	if len(unresolved) == 0 {
-		return 0, nil
-	}
-	// An owner reference has no key, so the file supplies the keys of the owners outside the selection.
-	_, err = visitPages(ctx, m.file.readPages(), 1, m.reporter, "checking owners", func(ctx context.Context, page []domain.KeyValue) error {
-		for _, object := range page {
-			metadata := kubeobject.ParseMetadata(object.Value)
-			if uid := hashUID(metadata.UID); unresolved[uid] {
-				current, err := m.cluster.client.getObject(ctx, object.Key)
-				if err != nil {
-					return err
-				}
-				saved[uid] = !metadata.HasDeletionTimestamp
-				m.addOwner(kubeobject.ParseMetadata(current.Value))
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	for _, orphan := range m.graph.listOrphans() {
-		m.recordAction(orphan.key, ActionOrphan)
-		if orphan.hasOwnerIn(saved) {
-			lostOwnerCount++
-		}
-	}
-	return lostOwnerCount, nil
 }

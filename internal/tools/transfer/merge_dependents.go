@@ -51,15 +51,15 @@ func (r *replacedOwners) getNamespace(key string) (name string) {
 }
 
 func (r *replacedOwners) recordWrite(current, restored *domain.KeyValue) {
+	if !current.IsLive() || current.Key == keyspace.CompactionKey || hasSameUID(current, restored) {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch uid := kubeobject.ParseMetadata(current.Value).UID; {
-	case kubeobject.IsOpaque(current.Value) && current.CreateRevision != restored.CreateRevision:
+	if metadata, err := kubeobject.Parse(current.Value); err != nil {
 		r.opaqueScopes.addOwner(r.getNamespace(current.Key), current.CreateRevision)
-	case uid != "" && uid != kubeobject.ParseMetadata(restored.Value).UID:
-		r.uids[uid] = true
-	default:
-		return
+	} else {
+		r.uids[metadata.UID] = true
 	}
 	r.scopes.addOwner(r.getNamespace(current.Key), current.CreateRevision)
 }
@@ -73,13 +73,18 @@ func (r *replacedOwners) listOrphanKeys(ctx context.Context, live pages, restore
 			if r.restoredKeys[object.Key] {
 				continue
 			}
-			metadata, namespace := kubeobject.ParseMetadata(object.Value), r.getNamespace(object.Key)
+			namespace := r.getNamespace(object.Key)
+			metadata, err := kubeobject.Parse(object.Value)
+			if err != nil {
+				if mayHaveOwnership(&object) && r.scopes.mayOwnObject(namespace, object.ModRevision) {
+					keys = append(keys, strings.Clone(object.Key))
+				}
+				continue
+			}
 			if !metadata.HasDeletionTimestamp {
 				graph.addOwner(metadata.UID)
 			}
-			if kubeobject.IsOpaque(object.Value) && object.Deadline == 0 && r.scopes.mayOwnObject(namespace, object.ModRevision) {
-				keys = append(keys, strings.Clone(object.Key))
-			} else if r.opaqueScopes.mayOwnObject(namespace, object.ModRevision) || slices.ContainsFunc(metadata.OwnerUIDs, func(uid string) bool { return r.uids[uid] }) {
+			if r.opaqueScopes.mayOwnObject(namespace, object.ModRevision) || slices.ContainsFunc(metadata.OwnerUIDs, func(uid string) bool { return r.uids[uid] }) {
 				graph.addDependent(object.Key, metadata)
 			}
 		}
@@ -89,23 +94,6 @@ func (r *replacedOwners) listOrphanKeys(ctx context.Context, live pages, restore
 	}
 	slices.Sort(keys)
 	return keys, err
-}
-
-// checkOverwrites applies checkLiveDependents to a dry run. After the writes, a repeated command would not know the removed UIDs.
-func (m *merger) checkOverwrites(ctx context.Context, locations []objectLocation) error {
-	if !m.Overwrites || m.IsDryRun {
-		return nil
-	}
-	dryRun := newMerger(m.cluster, m.file, MergeOptions{IsDryRun: true, Overwrites: true}, m.reporter)
-	dryRun.serviceHolders = m.serviceHolders
-	err := dryRun.mergeObjects(ctx, locations, "checking overwrites")
-	if err == nil {
-		err = m.checkLiveDependents(ctx, dryRun)
-	}
-	if err != nil {
-		return fmt.Errorf("%w\nNothing was changed. Pass --allow-orphans to accept the deletion of listed objects", err)
-	}
-	return nil
 }
 
 // checkLiveDependents reports each object outside the backup that loses its owners through the writes of run.

@@ -21,6 +21,10 @@ var bitmapKeys = []string{"/ranges/servicenodeports", "/ranges/serviceips", "/ra
 // unknownAllocation stands for the allocations of the Services that cannot be read. One of them is its holder.
 const unknownAllocation = "unknown"
 
+func parseServiceAllocations(value []byte) ([]string, error) {
+	return parseField(value, (*kubeobject.Object).ParseServiceAllocations)
+}
+
 // readServiceAllocations returns the keys of the Services that hold each node port and cluster IP.
 func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string][]string, error) {
 	holders := map[string][]string{}
@@ -29,10 +33,10 @@ func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string][]stri
 			return nil, fmt.Errorf("list the Services: %w", err)
 		}
 		for _, service := range page {
-			if kubeobject.IsOpaque(service.Value) {
+			allocations, err := parseServiceAllocations(service.Value)
+			if err != nil {
 				holders[unknownAllocation] = []string{strings.Clone(service.Key)}
 			}
-			allocations, _ := kubeobject.ParseServiceAllocations(service.Value)
 			for _, allocation := range allocations {
 				holders[allocation] = append(holders[allocation], strings.Clone(service.Key))
 			}
@@ -48,9 +52,9 @@ func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict boo
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	allocations, isParsed := kubeobject.ParseServiceAllocations(object.Value)
-	if !isParsed {
-		m.messages = append(m.messages, fmt.Sprintf("warning: %q is encrypted or not in protobuf; check that no other Service has its node ports or cluster IPs", object.Key))
+	allocations, err := parseServiceAllocations(object.Value)
+	if err != nil {
+		m.addOpaque(Allocations, object.Key)
 	}
 	for _, allocation := range allocations {
 		if holders := m.serviceHolders[allocation]; len(holders) > 0 && !slices.Contains(holders, object.Key) {
@@ -67,18 +71,52 @@ func (m *merger) isHeldIPAddress(key string) bool {
 	return isIPAddress && len(m.serviceHolders[kubeobject.FormatIPAllocation(address)])+len(m.serviceHolders[unknownAllocation]) > 0
 }
 
-// parseAllocations returns nil unless object is a Service.
+// parseAllocations returns nil unless object is a readable Service. hasAllocationConflict records an opaque one.
 func (m *merger) parseAllocations(object *domain.KeyValue) (allocations []string) {
 	if strings.HasPrefix(object.Key, m.cluster.state.KeyPrefix+serviceType) {
-		allocations, _ = kubeobject.ParseServiceAllocations(object.Value)
+		allocations, _ = parseServiceAllocations(object.Value)
 	}
 	return allocations
 }
 
 // recordAllocations needs m.mutex.
 func (m *merger) recordAllocations(restored *domain.KeyValue) {
-	m.hasRestoredBitmap = m.hasRestoredBitmap || slices.Contains(bitmapKeys, strings.TrimPrefix(restored.Key, m.cluster.state.KeyPrefix))
+	if slices.Contains(bitmapKeys, strings.TrimPrefix(restored.Key, m.cluster.state.KeyPrefix)) {
+		m.hasRestoredBitmap = true
+		m.addToBitmap(restored, nil)
+	}
 	m.restoredAllocations = append(m.restoredAllocations, m.parseAllocations(restored)...)
+}
+
+// addToBitmap returns the value of bitmap with allocations, or nil if it needs no write. It records an opaque bitmap.
+func (m *merger) addToBitmap(bitmap *domain.KeyValue, allocations []string) []byte {
+	value, err := parseField(bitmap.Value, func(object *kubeobject.Object) ([]byte, error) { return object.AddAllocations(allocations) })
+	if err != nil && bitmap.IsLive() {
+		m.addOpaque(Allocations, bitmap.Key)
+	}
+	return value
+}
+
+func (m *merger) changesAllocations() bool {
+	return len(m.restoredAllocations) > 0 || m.hasRestoredBitmap
+}
+
+// checkAllocationSources records the opaque Services and bitmaps that verifyAllocations and reserveAllocations would meet.
+func (m *merger) checkAllocationSources(ctx context.Context) error {
+	if !m.changesAllocations() {
+		return nil
+	}
+	for _, key := range m.serviceHolders[unknownAllocation] {
+		m.addOpaque(Allocations, key)
+	}
+	for _, key := range bitmapKeys {
+		bitmap, err := m.cluster.client.getObject(ctx, m.cluster.state.KeyPrefix+key)
+		if err != nil {
+			return err
+		}
+		m.addToBitmap(&bitmap, nil)
+	}
+	return nil
 }
 
 // reserveAllocations marks allocations in the bitmaps, as an API server does before it writes a Service.
@@ -101,8 +139,7 @@ func (m *merger) reserveAllocations(ctx context.Context, allocations []string) e
 		if err != nil {
 			return err
 		}
-		var isChanged bool
-		if bitmap.Value, isChanged = kubeobject.AddAllocations(bitmap.Value, allocations); !isChanged {
+		if bitmap.Value = m.addToBitmap(&bitmap, allocations); bitmap.Value == nil {
 			keys = keys[1:]
 		} else if _, err := m.cluster.putIfUnchanged(ctx, &bitmap, clientv3.NoLease, readRevision); err != nil {
 			return fmt.Errorf("update key %q: %w", bitmap.Key, err)
@@ -113,13 +150,16 @@ func (m *merger) reserveAllocations(ctx context.Context, allocations []string) e
 
 // verifyAllocations fails if another Service got a restored node port or cluster IP before its reservation.
 func (m *merger) verifyAllocations(ctx context.Context) error {
-	if len(m.restoredAllocations) == 0 && !m.hasRestoredBitmap {
+	if !m.changesAllocations() {
 		return nil
 	}
 	holders, err := m.cluster.readServiceAllocations(ctx)
 	if err == nil && m.hasRestoredBitmap {
 		// The backup's bitmap lacks the Services that were created later.
 		err = m.reserveAllocations(ctx, slices.Collect(maps.Keys(holders)))
+	}
+	for _, key := range holders[unknownAllocation] {
+		m.addOpaque(Allocations, key)
 	}
 	for _, allocation := range m.restoredAllocations {
 		if keys := holders[allocation]; len(keys) > 1 {

@@ -34,7 +34,7 @@ func newOwnershipGraph() *ownershipGraph { return &ownershipGraph{presentUIDs: m
 
 func (g *ownershipGraph) addOwner(uid string) { g.presentUIDs[hashUID(uid)] = true }
 
-func (g *ownershipGraph) addDependent(key string, metadata kubeobject.Metadata) {
+func (g *ownershipGraph) addDependent(key string, metadata *kubeobject.Object) {
 	var added dependent
 	for _, uid := range metadata.OwnerUIDs {
 		added.owners = append(added.owners, hashUID(uid))

@@ -15,6 +15,7 @@ import (
 
 // GarbageCollectionNotice belongs in the plan of every recovery that may lose objects.
 const GarbageCollectionNotice = `MAY BE DELETED: objects on any shard whose owners are lost. The garbage collector of kube-controller-manager deletes them.
+The command will list them as orphan, and as opaque all objects whose owners it cannot read, such as encrypted ones.
 Stop every kube-controller-manager before you confirm.
 `
 
@@ -56,6 +57,9 @@ func (g *ControllerGuard) VerifyRecovery(ctx context.Context, recoveredSpans []k
 	if err := g.verifyDependents(ctx, revision, output); err != nil {
 		return fmt.Errorf("the shard is recovered and serves clients, but: %w\nStop every kube-controller-manager. `kshard backup --revision %d` saves the state before any deletion, and `kshard restore --prefix` restores objects from that file", err, revision)
 	}
+	if err := g.cluster.Checklist.checkVerified(g.reporter); err != nil {
+		return fmt.Errorf("the shard is recovered and serves clients, but the command %w", err)
+	}
 	return nil
 }
 
@@ -86,16 +90,16 @@ func (g *ControllerGuard) reportOrphans(ctx context.Context, revision domain.Rev
 	if err != nil {
 		return nil, err
 	} else if len(unreachable) > 0 {
-		fmt.Fprintf(output, "warning: owners were not checked, because %v is unreachable. Keep kube-controller-manager stopped, and repeat this command once all shards serve.\n", unreachable)
+		g.cluster.Checklist.addUnverified(Owners, "%v is unreachable; keep kube-controller-manager stopped, and repeat this command once all shards serve", unreachable)
 		return nil, nil
 	}
 	graph := newOwnershipGraph()
 	_, err = visitPages(ctx, g.cluster.readObjects(ctx, request), 1, g.reporter, "the shard serves clients; checking owners", func(_ context.Context, page []domain.KeyValue) error {
 		for _, object := range page {
-			metadata := kubeobject.ParseMetadata(object.Value)
-			graph.addOwner(metadata.UID)
-			graph.addDependent(object.Key, metadata)
-			if kubeobject.IsOpaque(object.Value) && object.Deadline == 0 {
+			if metadata, err := kubeobject.Parse(object.Value); err == nil {
+				graph.addOwner(metadata.UID)
+				graph.addDependent(object.Key, metadata)
+			} else if mayHaveOwnership(&object) {
 				objects = append(objects, expectedObject{strings.Clone(object.Key), revision, len(object.Value)})
 			}
 		}
@@ -104,8 +108,11 @@ func (g *ControllerGuard) reportOrphans(ctx context.Context, revision domain.Rev
 	if err != nil {
 		return nil, err
 	}
+	for _, object := range objects {
+		fmt.Fprintf(output, "opaque %q\n", object.key)
+	}
 	if len(objects) > 0 {
-		fmt.Fprintf(output, "warning: %d objects are encrypted. Their owners were not checked, and their dependents count as orphans.\n", len(objects))
+		fmt.Fprintf(output, "MAY BE DELETED by the garbage collector: these %d objects, whose owners the command cannot read. Their dependents count as orphans. Check their ownerReferences before you start kube-controller-manager.\n", len(objects))
 	}
 	orphans := graph.listOrphans()
 	for _, orphan := range orphans {

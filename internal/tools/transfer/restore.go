@@ -95,16 +95,19 @@ func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Repo
 	if err := c.checkEmpty(ctx); err != nil {
 		return 0, err
 	}
-	sizes := sizeProfile{layout: c.state.GetLayout()}
-	_, err = visitPages(ctx, source, 1, reporter, "checking", func(_ context.Context, page []domain.KeyValue) error {
+	sizes, limit := sizeProfile{layout: c.state.GetLayout()}, sizeCheck{cluster: c}
+	_, err = visitPages(ctx, source, 1, reporter, "checking", func(ctx context.Context, page []domain.KeyValue) error {
 		for index := range page {
 			if err := ingest.CheckVersion(sizes.layout, &page[index]); err != nil {
 				return err
 			}
 			sizes.addObject(page[index].Key, len(page[index].Value))
 		}
-		return nil
+		return limit.checkPage(ctx, page)
 	})
+	if err == nil {
+		err = c.Checklist.checkBeforeWrites(reporter)
+	}
 	if err != nil {
 		return 0, err
 	}

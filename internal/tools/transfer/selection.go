@@ -10,7 +10,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
@@ -57,24 +56,28 @@ type objectLocation struct {
 type selectedObjects struct {
 	// locations are in ascending rank.
 	locations []objectLocation
-	// namespaces has the objects' namespaces. A value is true if that Namespace is selected and terminating.
-	namespaces                  map[string]bool
-	hasServices, hasIPAddresses bool
+	// namespaces has the objects' namespaces. A value is deletionNone unless that Namespace is selected.
+	namespaces map[string]deletionState
+	// hasAllocations is true if a Service, an IPAddress or an allocation bitmap is selected.
+	hasAllocations bool
 	// unmatchedSelectors describes the spans and namespaces without an object.
 	unmatchedSelectors []string
+	// savedFormats has the headers of all objects of the file.
+	savedFormats *formatSet
 }
 
 // locateObjects checks the whole file.
 func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (selectedObjects, error) {
-	selected := selectedObjects{namespaces: map[string]bool{}}
+	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
+	selected := selectedObjects{namespaces: map[string]deletionState{}, savedFormats: newFormatSet(layout)}
 	var totals Totals
 	unmatchedSpans := slices.Clone(selection.Spans)
-	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
 	for page, err := range f.readPages() {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return selected, err
 		}
 		for index, object := range page {
+			selected.savedFormats.addHeader(&object)
 			if !selection.containsKey(layout, object.Key) {
 				continue
 			}
@@ -84,11 +87,13 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 			if isNamespace {
 				location.rank = math.MaxInt64
 			}
-			if name, hasNamespace := findNamespace(layout, object.Key); hasNamespace && !selected.namespaces[name] {
-				selected.namespaces[strings.Clone(name)] = isNamespace && kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
+			if name, hasNamespace := findNamespace(layout, object.Key); isNamespace {
+				selected.namespaces[strings.Clone(name)] = getDeletionState(&object)
+			} else if _, isKnown := selected.namespaces[name]; hasNamespace && !isKnown {
+				selected.namespaces[strings.Clone(name)] = deletionNone
 			}
-			selected.hasServices = selected.hasServices || strings.HasPrefix(object.Key, layout.Prefix+serviceType)
-			selected.hasIPAddresses = selected.hasIPAddresses || strings.HasPrefix(object.Key, layout.Prefix+ipAddressType)
+			name := strings.TrimPrefix(object.Key, layout.Prefix)
+			selected.hasAllocations = selected.hasAllocations || strings.HasPrefix(name, serviceType) || strings.HasPrefix(name, ipAddressType) || slices.Contains(bitmapKeys, name)
 			selected.locations = append(selected.locations, location)
 		}
 		totals.addPage(page)

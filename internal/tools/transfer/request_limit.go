@@ -1,0 +1,54 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// minRequestLimit is the lowest --max-request-bytes.
+const minRequestLimit = 64 << 10
+
+// sizeCheck finds the objects that exceed the request limit of the gateway. An ingest can store them, but no client
+// could update them. It is not safe for concurrent use.
+type sizeCheck struct {
+	cluster *Cluster
+	// acceptedBytes is the largest size that the gateway has accepted.
+	acceptedBytes int
+}
+
+func (s *sizeCheck) checkPage(ctx context.Context, page []domain.KeyValue) error {
+	for index := range page {
+		byteCount := len(page[index].Key) + len(page[index].Value)
+		if byteCount <= max(s.acceptedBytes, minRequestLimit) {
+			continue
+		}
+		switch err := s.cluster.sendPaddedRequest(ctx, byteCount); {
+		case errors.Is(err, rpctypes.ErrRequestTooLarge):
+			s.cluster.Checklist.addUnverified(Sizes, "key %q has %d bytes with its value, which exceeds the gateway's --max-request-bytes", page[index].Key, byteCount)
+		case err != nil:
+			return fmt.Errorf("check the request limit for key %q: %w", page[index].Key, err)
+		default:
+			s.acceptedBytes = byteCount
+		}
+	}
+	return nil
+}
+
+// sendPaddedRequest sends a request of byteCount bytes that has no effect, and that a gateway also answers during an ingest.
+func (c *Cluster) sendPaddedRequest(ctx context.Context, byteCount int) error {
+	const unusedField = 15
+	request, padding := &pb.MemberListRequest{}, make([]byte, byteCount-protowire.SizeTag(unusedField)-protowire.SizeVarint(uint64(byteCount)))
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, unusedField, protowire.BytesType), padding))
+	_, err := callEtcd(ctx, func(ctx context.Context) (*pb.MemberListResponse, error) {
+		response, err := pb.NewClusterClient(c.gateways.GetEtcdConnection()).MemberList(ctx, request)
+		return response, rpctypes.Error(err)
+	})
+	return err
+}
