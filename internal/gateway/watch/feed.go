@@ -289,7 +289,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	case missing > 0 && !failpoint.IsEnabled("omitted-previous-value-stays-empty"):
 		f.addGap(update.Through, missing)
 		events = nil
-	case update.After > f.through && !(failpoint.IsEnabled("feed-gap-ignored") && f.through > 0):
+	case update.After > f.through && (!failpoint.IsEnabled("feed-gap-ignored") || f.through <= 0):
 		f.addGap(update.After, update.After)
 	}
 	f.publishEvents(events)
