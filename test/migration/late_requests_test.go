@@ -103,3 +103,21 @@ func TestConcurrentAdminCommandsAllTakeEffect(t *testing.T) {
 		require.Contains(t, rules, fmt.Sprint("concurrent", index))
 	}
 }
+
+// The successor has neither the tombstone nor the undo floor that refused the write before.
+func TestLateWriteOfUndoDoesNotReachARecoveredShard(t *testing.T) {
+	t.Parallel()
+	cluster, killMajority := startWithSeparateShard(t, podPrefix)
+	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
+	createTrialPods(t, client)
+	cluster.RequireSubcommand(t, "backup", path)
+	deleteAllObjects(t, client)
+	endpoint, replayWrites := startRecordingProxy(t, cluster.Endpoints[0])
+	require.Zero(t, startSubcommand(t, []string{endpoint}, "restore", path, "--prefix", podPrefix).WaitForExit(t))
+	killMajority()
+	_, arguments := planShardRecovery(t, cluster, "3", "--empty")
+	cluster.RequireSubcommand(t, arguments...)
+	replayWrites()
+	require.Empty(t, listObjects(t, client, 0))
+	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--prefix", podPrefix), "4 created")
+}

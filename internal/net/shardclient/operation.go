@@ -3,11 +3,13 @@ package shardclient
 import (
 	"container/list"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -136,7 +138,7 @@ func (op *operation) dispatch() {
 	op.callNumber++
 	op.isSent = false
 	// An operation that began before a recovery must not reach the incomplete successor either.
-	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsFillingKey(op.key) {
+	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsFillingKey(op.key) || op.isBasedOnReplacedShard() {
 		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
 		return
 	}
@@ -149,6 +151,14 @@ func (op *operation) dispatch() {
 	} else if op.shard.leader != 0 {
 		op.send()
 	}
+}
+
+// isBasedOnReplacedShard reports whether op is the write of an undo whose read precedes a recovery of its key. The successor
+// cannot refuse it, because it may lack the tombstone or the undo floor that superseded it.
+func (op *operation) isBasedOnReplacedShard() bool {
+	return op.write != nil && op.write.Mutation != wire.MutationNone && slices.ContainsFunc(op.write.Compares, func(compare wire.Compare) bool {
+		return compare.Field == wire.CompareLastChange && compare.Operand <= int64(op.client.view.GetState().GetRecoveryRevision(keyspace.NewKeySpan(op.key)))
+	})
 }
 
 // shouldDelayCopy reports whether a large write may still wait in the queue of its path, where a copy would only delay
