@@ -1,5 +1,7 @@
 # F10: a paused gateway created keys again after an undo had exited
 
+**State:** fixed. Formats before 5 no longer run.
+
 **Found by** a model tester of backup, restore and import.
 
 **Symptom.** A gateway was paused during `restore --namespace`, which finished through another one. A client deleted the keys,

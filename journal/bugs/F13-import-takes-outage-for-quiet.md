@@ -1,5 +1,7 @@
 # F13: an import took an outage of etcd for the quiet period
 
+**State:** fixed by [the fence](../import-fence.md).
+
 **Found by** a model tester of backup, restore and import.
 
 **Symptom.** etcd was down for 20 s while an API server ran. In 3 of 8 outages the import reconnected first, and exited 0.

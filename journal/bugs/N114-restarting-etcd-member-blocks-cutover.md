@@ -1,6 +1,6 @@
 # N114: an etcd member in a crash loop blocks the cut-over
 
-**Found by** a model tester of the second fixes to import, backup and undo. **State:** intended, and now documented.
+**Found by** a model tester of the second fixes to import, backup and undo. **State:** fixed by [the fence](../import-fence.md).
 
 - **How it showed:** an unlisted follower was up and down for 10 s in turn, and the import kept waiting.
 - **Cause:** since the fix of N41, each return of any member restarts the quiet period.

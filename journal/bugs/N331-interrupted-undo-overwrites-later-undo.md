@@ -1,5 +1,7 @@
 # N331: a paused gateway applied an interrupted undo over a later one
 
+**State:** fixed. Formats before 5 no longer run, and [a recovery no longer loses the fence](../unverified-results.md).
+
 - **Found by:** a model tester of the operator's tools.
 - **How it showed:** An undo of a wrong file was interrupted at a paused gateway. The undo of the right file exited 0. When the gateway resumed, up to 19 of 20 keys got the wrong values.
 - **Cause:** Only a change of its key invalidated a write (F10), and an undo does not write a key that is identical or kept.

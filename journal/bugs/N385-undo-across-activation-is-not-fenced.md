@@ -1,6 +1,6 @@
 # N385: an undo that began before the activation of format 5 was not fenced
 
-**Found by** [a model tester of the fixes to interrupted commands](../testers/command-fixes.md). **State:** fixed in part.
+**Found by** [a model tester of the fixes to interrupted commands](../testers/command-fixes.md). **State:** fixed. Formats before 5 no longer run.
 
 - **How it showed:** format 5 was activated during an undo. Then its gateway was paused, the undo interrupted, and the right file restored.
   When the gateway continued, 18 or 19 of 20 keys got the wrong values.

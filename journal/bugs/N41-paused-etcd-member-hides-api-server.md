@@ -1,5 +1,7 @@
 # N41: a paused etcd member hid a running API server from the import
 
+**State:** fixed by [the fence](../import-fence.md).
+
 **Found by** a model tester of the fixes to import, backup and undo.
 
 **Symptom.** An idle API server still ran at the cut-over, and a follower outside `--source-endpoints` was paused. The import exited 0, and etcd then acknowledged a write that kshard lacked.

@@ -1,5 +1,7 @@
 # N43: an overwrite released the cluster IP of a live Service
 
+**State:** fixed. Opaque Services [need a confirmation](../unverified-results.md).
+
 **Found by** a model tester of the fixes to import, backup and undo.
 
 **Symptom.** A new Service had the cluster IP of a deleted one. After `restore --prefix /registry/ --overwrite`, the API server gave that address to a third Service.

@@ -1,5 +1,7 @@
 # N46: an isolated etcd member prolonged the cut-over
 
+**State:** fixed by [the fence](../import-fence.md).
+
 **Found by** a model tester of the fixes to import, backup and undo.
 
 **Symptom.** With one follower cut off from its peers, the cut-over of 200,000 keys took 124 and 223 s. v0.4.0 took 22 s.

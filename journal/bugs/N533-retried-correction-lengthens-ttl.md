@@ -1,6 +1,6 @@
 # N533: a retried correction of an import stores late deadlines
 
-**Found by** a model tester of restores and imports. **State:** fixed.
+**Found by** a model tester of restores and imports. **State:** fixed. A slow correction [needs a confirmation](../unverified-results.md).
 
 - **How it showed:** a gateway paused as it received the correction, and a key expired 11.5 s after its lease (`retried-correction-lengthens-ttl.py`). Both now expire together.
 - **Cause:** a TTL counts from its arrival at the shard, and a retry sends the same one.
