@@ -7,14 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
+func (n *testNode) getAcceptanceID() string {
+	if wait := n.host.witness.GetWait(); wait != nil {
+		return wait.AcceptanceID
+	}
+	return ""
+}
+
 // acceptDisk restarts node with the ID that it names, and waits for its check.
 func (c *testCluster) acceptDisk(node *testNode) {
-	c.waitUntil("the node names an ID", func() bool { return node.host.GetAcceptanceID() != "" })
-	c.options.AcceptedCopyID = node.host.GetAcceptanceID()
+	c.waitUntil("the node names an ID", func() bool { return node.getAcceptanceID() != "" })
+	c.options.AcceptedCopyID = node.getAcceptanceID()
 	c.restartNodes(node)
 	c.waitUntil("the disk has passed its check", func() bool { return node.host.GetDisk() != 0 })
 }
@@ -24,7 +32,7 @@ func TestRetainedFlagDoesNotAcceptASnapshot(t *testing.T) {
 		"the holder ran at the acceptance": {}, "the holder started later": {isHolderLate: true}, "the disk is a copy": {isCopy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, _ := startCoordinators(t, &Witnesses{})
+			c := startCoordinators(t)
 			holder, victim, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 			holder.bootRecord, stale.bootRecord = &world.BootRecord{}, &world.BootRecord{}
 			c.restartNodes(holder, stale)
@@ -51,7 +59,7 @@ func TestRetainedFlagDoesNotAcceptASnapshot(t *testing.T) {
 }
 
 func TestRetainedFlagDoesNotLiftALaterVoteGuard(t *testing.T) {
-	c, _ := startCoordinators(t, &Witnesses{})
+	c := startCoordinators(t)
 	node := c.nodes[0]
 	c.nodes[2].Crash()
 	c.restartNodes(node)
@@ -69,7 +77,7 @@ func TestRetainedFlagDoesNotLiftALaterVoteGuard(t *testing.T) {
 
 // A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
 func TestStaleBootRecordDoesNotAcceptASnapshot(t *testing.T) {
-	c, _ := startCoordinators(t, &Witnesses{})
+	c := startCoordinators(t)
 	victim, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
 	victim.bootRecord, stale.bootRecord = record, &world.BootRecord{}
 	c.restartNodes(victim, stale)
@@ -91,4 +99,36 @@ func TestStaleBootRecordDoesNotAcceptASnapshot(t *testing.T) {
 		violation = errors.New("a replica without the acknowledged entry leads")
 	}
 	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+}
+
+// interruptedRecord drops each write above limit, as if the process had ended between its log write and its boot record.
+type interruptedRecord struct {
+	world.BootRecord
+	limit     uint64
+	isDropped bool
+}
+
+func (r *interruptedRecord) WriteSequence(disk domain.DiskID, sequence uint64) error {
+	if r.isDropped = r.limit != 0 && sequence > r.limit; r.isDropped {
+		return nil
+	}
+	return r.BootRecord.WriteSequence(disk, sequence)
+}
+
+func TestRepeatedCrashesBeforeTheBootRecordAreNoMachineRestart(t *testing.T) {
+	c, record := startCoordinators(t), &interruptedRecord{}
+	node := c.nodes[0]
+	node.bootRecord = record
+	c.restartNodes(node)
+	c.RunFor(3 * time.Second)
+	c.nodes[2].Crash()
+	for range 3 {
+		c.restartNodes(node)
+		record.limit, record.isDropped = node.host.witness.GetOwnLSN().Start, false
+		c.waitUntil("the log is ahead of the boot record", func() bool { return record.isDropped })
+		node.Crash()
+		record.limit = 0
+	}
+	c.restartNodes(node)
+	c.waitUntil("the disk has passed its check", func() bool { return node.host.GetDisk() != 0 })
 }

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
@@ -103,7 +101,7 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 	disk := followers[0].copyDisk()
 	c.Filter = func(_, to domain.NodeID, _ wire.Message) bool { return to <= 3 }
 	index := c.proposeEntry(leader, []byte("on the leader only"))
-	c.RunFor(witnessRetryInterval)
+	c.RunFor(50 * time.Millisecond)
 	leader.Pause(3 * time.Second)
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from > 3 || to > 3 }
 	require.NoError(t, c.restartNode(followers[0], disk))
@@ -113,30 +111,29 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 
 // markWaiter requests the attestation of one mark, as a gate does.
 type markWaiter struct {
-	attester *attester
-	owner    domain.NodeID
+	attester attester
 	mark     witness.DurableLSN
 	isDone   bool
 }
 
-func (*markWaiter) needsRecoveries() bool { return false }
+func (*markWaiter) NeedsRecoveries() bool { return false }
 
-func (w *markWaiter) releaseAttested() {
-	if w.isDone = w.attester.isAttested(w.owner, w.mark, w); !w.isDone {
-		w.attester.requestAttestation(w.owner, w.mark, w)
+func (w *markWaiter) ReleaseAttested() {
+	if w.isDone = w.attester.IsAttested(w.mark, w); !w.isDone {
+		w.attester.RequestAttestation(w.mark, w)
 	}
 }
 
 func TestMarkOfAFormerIncarnationDelaysNoOtherAttestation(t *testing.T) {
 	c, _ := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
-	former := &markWaiter{attester: &leader.host.attester, owner: followers[0].id, mark: followers[0].host.witness.own}
+	former := &markWaiter{attester: leader.host.witness.Attester, mark: *followers[0].host.witness.GetOwnLSN()}
 	c.restartNodes(followers[0])
 	c.RunFor(3 * time.Second)
-	current := &markWaiter{attester: former.attester, owner: former.owner, mark: followers[0].host.witness.own}
+	current := &markWaiter{attester: former.attester, mark: *followers[0].host.witness.GetOwnLSN()}
 	leader.Run(func() {
-		current.releaseAttested()
-		former.releaseAttested()
+		current.ReleaseAttested()
+		former.ReleaseAttested()
 	})
 	c.waitUntil("the current mark is attested", func() bool { return current.isDone })
 	require.False(t, former.isDone)
@@ -160,10 +157,14 @@ func TestCoordinatorWithoutAViewAttestsNoCommitOfAShard(t *testing.T) {
 	crashNodes(followers[0], witnesses[2])
 	c.commitEntry(leader, []byte("first"))
 	witnesses[0].Run(func() { witnesses[0].host.Reconcile(&cluster.State{Version: 1}) })
-	witnesses[1].host.store.setCatalogVersion(1)
+	replica := cluster.Replica{ID: domain.NewReplicaID(1, witnesses[1].id), Disk: witnesses[1].host.GetDisk()}
+	state := &cluster.State{Version: 1, Shards: []cluster.Shard{{ID: domain.CatalogShard, Replicas: []cluster.Replica{replica}}}}
+	witnesses[1].Run(func() { witnesses[1].host.Reconcile(state) })
+	c.RunFor(time.Second)
+	c.restartNodes(witnesses[1])
 	index := c.proposeEntry(leader, []byte("second"))
 	c.requireNoCommit(leader, index)
-	witnesses[1].Run(func() { witnesses[1].host.Reconcile(&cluster.State{Version: 1}) })
+	witnesses[1].Run(func() { witnesses[1].host.Reconcile(state) })
 	c.waitUntilApplied(leader, index)
 }
 
@@ -172,7 +173,7 @@ func TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk(t *testing.T) {
 		"process restart": {}, "machine restart": {isRebooted: true}, "snapshot": {isRolledBack: true}, "snapshot and machine restart": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3}} }})
+			c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 			c.waitForLeader(c.nodes)
 			holder, restarted, stale, record := c.nodes[0], c.nodes[1], c.nodes[2], &world.BootRecord{}
 			restarted.bootRecord, stale.bootRecord = record, &world.BootRecord{}
@@ -199,7 +200,7 @@ func TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk(t *testing.T) {
 				c.restartNodes(holder)
 				c.waitUntil("the disk is replaced", restarted.hasQuarantine)
 			} else if test.isRebooted {
-				c.options.AcceptedCopyID = restarted.host.GetAcceptanceID()
+				c.options.AcceptedCopyID = restarted.getAcceptanceID()
 				c.restartNodes(restarted)
 			}
 			c.requireEntryOnNodes(majority, index, "acknowledged")
@@ -216,11 +217,11 @@ func TestRolledBackDiskIsRefusedAfterItHasPassedTheMark(t *testing.T) {
 	followers[1].Crash()
 	c.commitEntry(leader, []byte("acknowledged"))
 	leader.Crash()
-	lastSequence := victim.host.witness.own.Sequence
+	lastSequence := victim.host.witness.GetOwnLSN().Sequence
 
 	c.isolateNode(victim)
-	c.options.GetWitnesses = func() Witnesses { return Witnesses{} }
-	for victim.disk = disk; victim.host.witness.own.Start <= lastSequence; c.RunFor(2 * witnessGracePeriod) {
+	c.options.GetWitnesses = func() witness.Members { return witness.Members{} }
+	for victim.disk = disk; victim.host.witness.GetOwnLSN().Start <= lastSequence; c.RunFor(2 * witness.GracePeriod) {
 		c.restartNodes(victim)
 	}
 	c.Filter, c.options.GetWitnesses = nil, getWitnesses
@@ -230,7 +231,9 @@ func TestRolledBackDiskIsRefusedAfterItHasPassedTheMark(t *testing.T) {
 
 // Of five coordinators, the removed one, the absent one and the wiped one were a majority.
 func TestWipedWitnessOfFourNeedsThreeSources(t *testing.T) {
-	c := startCluster(t, 4, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3, 4}} }})
+	c := startCluster(t, 4, Options{GetWitnesses: func() witness.Members {
+		return witness.Members{Coordinators: []domain.NodeID{1, 2, 3, 4}, LeavingCoordinators: []domain.NodeID{5}}
+	}})
 	c.RunFor(3 * time.Second)
 	wiped, absent := c.nodes[0], c.nodes[1]
 	absent.Crash()
@@ -255,15 +258,10 @@ func TestRollbackOfAHolderAndItsWitnessLosesNoWrite(t *testing.T) {
 	for _, node := range witnesses {
 		node.bootRecord = &world.BootRecord{}
 	}
-	c.options.GetWitnesses = func() Witnesses {
-		return Witnesses{Coordinators: []domain.NodeID{4, 5, 6}, StorageNodes: []domain.NodeID{1, 2, 3}}
-	}
 	c.restartNodes(followers[1], witnesses[1])
 	require.NoError(t, c.restartNode(followers[0], holderDisk))
 	require.NoError(t, c.restartNode(witnesses[0], witnessDisk))
-	var violation error
-	if c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(followers, (*testNode).isLeader) }) {
-		violation = errors.New("a replica without the acknowledged entry leads")
-	}
-	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+	require.False(t, c.electsLeader(followers), "a replica without the acknowledged entry leads")
+	c.restartNodes(witnesses[2])
+	c.waitUntil("the disk is replaced", followers[0].hasQuarantine)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func TestStateThatNeverCreatedAShardDeletesNoReplica(t *testing.T) {
@@ -26,8 +27,8 @@ func TestStateThatNeverCreatedAShardDeletesNoReplica(t *testing.T) {
 
 // restoreSnapshotFromBeforeGrowth starts the only coordinator, isolated, on a snapshot from before node 2 became its witness.
 func restoreSnapshotFromBeforeGrowth(t *testing.T, unlistedNodes ...domain.NodeID) (*testCluster, *testNode) {
-	witnesses := Witnesses{Coordinators: []domain.NodeID{1}}
-	c := startCluster(t, 0, Options{GetWitnesses: func() Witnesses { return witnesses }})
+	witnesses := witness.Members{Coordinators: []domain.NodeID{1}}
+	c := startCluster(t, 0, Options{GetWitnesses: func() witness.Members { return witnesses }})
 	node, id := &testNode{id: 1}, domain.NewReplicaID(1, 1)
 	require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
 	node.Run(func() { node.host.Bootstrap(domain.CatalogShard, id, []domain.ReplicaID{id}, nil) })
@@ -39,7 +40,9 @@ func restoreSnapshotFromBeforeGrowth(t *testing.T, unlistedNodes ...domain.NodeI
 	c.RunFor(5 * time.Second)
 
 	c.isolateNode(node)
-	c.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1}, UnlistedNodes: unlistedNodes} }
+	c.options.GetWitnesses = func() witness.Members {
+		return witness.Members{Coordinators: []domain.NodeID{1}, UnlistedNodes: unlistedNodes}
+	}
 	require.NoError(t, c.restartNode(node, snapshot))
 	c.RunFor(20 * time.Second)
 	return c, node
@@ -56,7 +59,7 @@ func TestSnapshotFromBeforeGrowthAwaitsAConfiguredNode(t *testing.T) {
 func TestCoordinatorThatForkedTheCatalogHaltsAfterItsQuarantine(t *testing.T) {
 	c, node := restoreSnapshotFromBeforeGrowth(t)
 	c.Filter = nil
-	node.Run(func() { node.Loop.NotifyOverPath(2, &witnessReport{Mark: node.host.witness.own}) })
+	node.Run(func() { node.Loop.NotifyOverPath(2, &witness.Report{LSN: *node.host.witness.GetOwnLSN()}) })
 	c.waitUntil("the disk is replaced", node.hasQuarantine)
 	require.ErrorContains(t, node.HaltError, "only coordinator")
 }

@@ -17,6 +17,13 @@ import (
 // before it involves the witnesses. It affects only latency and load.
 const attestationDelay = 2 * time.Millisecond
 
+// attester is implemented by witness.Attester.
+type attester interface {
+	IsAttested(witness.DurableLSN, witness.Waiter) bool
+	RequestAttestation(witness.DurableLSN, witness.Waiter)
+	IsReplaced(domain.ShardID) bool
+}
+
 // acknowledgement is a successful MsgAppResp. The mark is that of the sender's disk, and covers the entry at index.
 type acknowledgement struct {
 	from  domain.ReplicaID
@@ -35,7 +42,7 @@ type acknowledgement struct {
 type commitGate struct {
 	loop     *eventloop.Loop
 	core     *raftCore
-	attester *attester
+	attester attester
 
 	// The other fields belong to term.
 	term uint64
@@ -73,7 +80,7 @@ func (c *commitGate) stepMessage(message *raftpb.Message, mark witness.DurableLS
 	}) {
 		c.withheld = append(c.withheld, withheldAcknowledgement{received, c.loop.GetTime() + attestationDelay + c.loop.GetTickInterval()})
 	}
-	c.releaseAttested()
+	c.ReleaseAttested()
 }
 
 // getCommonIndex returns the highest index that all members have acknowledged.
@@ -87,18 +94,18 @@ func (c *commitGate) getCommonIndex() uint64 {
 	return index
 }
 
-// needsRecoveries implements attestationWaiter.
-func (c *commitGate) needsRecoveries() bool { return c.core.Shard != domain.CatalogShard }
+// NeedsRecoveries implements witness.Waiter.
+func (c *commitGate) NeedsRecoveries() bool { return c.core.Shard != domain.CatalogShard }
 
-// releaseAttested implements attestationWaiter.
-func (c *commitGate) releaseAttested() {
-	if !c.core.leadsTerm(c.term) || slices.Contains(c.attester.replacedShards, c.core.Shard) {
+// ReleaseAttested implements witness.Waiter.
+func (c *commitGate) ReleaseAttested() {
+	if !c.core.leadsTerm(c.term) || c.attester.IsReplaced(c.core.Shard) {
 		c.withheld = nil
 		return
 	}
 	commonIndex, commitIndex := c.getCommonIndex(), c.core.hardState.GetCommit()
 	c.withheld = slices.DeleteFunc(c.withheld, func(next withheldAcknowledgement) bool {
-		isSafe := next.index <= max(commonIndex, commitIndex) || failpoint.IsEnabled("commit-without-attestation") || c.attester.isAttested(next.from.GetNode(), next.mark, c)
+		isSafe := next.index <= max(commonIndex, commitIndex) || failpoint.IsEnabled("commit-without-attestation") || c.attester.IsAttested(next.mark, c)
 		if isSafe {
 			c.core.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(next.from)), Term: new(c.term), Index: new(next.index)})
 		}
@@ -108,9 +115,9 @@ func (c *commitGate) releaseAttested() {
 	// The newest marks go first, since they cover the older ones.
 	for _, next := range slices.Backward(c.withheld) {
 		if delay := c.withheld[0].requestTime - c.loop.GetTime(); hasLaggingMember || delay <= 0 {
-			c.attester.requestAttestation(next.from.GetNode(), next.mark, c)
+			c.attester.RequestAttestation(next.mark, c)
 		} else if !c.timer.IsPending() {
-			c.timer = c.loop.RunAfter(delay, c.releaseAttested)
+			c.timer = c.loop.RunAfter(delay, c.ReleaseAttested)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -68,7 +69,7 @@ func (d *copyDetector) inspectMarkers(record []byte, sequence uint64) (copyID st
 		isOriginal = isOriginal && err == nil && named <= sequence && isSameFile(recorded, identities[index])
 	}
 	if !isOriginal {
-		return computeSuspicionID([]byte(recorded), sequence, names, identities), nil
+		return witness.ComputeID([]byte(recorded), sequence, names, identities), nil
 	}
 	d.currentIdentity = identities[0]
 	// A crash may keep both names of a rename. A new marker would make the store a copy after a second crash.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // Each copy lacks a single write, which follows it at once.
@@ -46,7 +47,7 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				}
 				options := Options{
 					FS: vfs.Default, Directory: filepath.Join(parent, "data"), WAL: wal.Options{SegmentSize: 64 << 10},
-					GetFileIdentity: getIdentity, GetWitnesses: func() Witnesses { return Witnesses{} },
+					GetFileIdentity: getIdentity, GetWitnesses: func() witness.Members { return witness.Members{} },
 				}
 				simulated := world.New(1)
 				defer simulated.Close()
@@ -68,7 +69,7 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				runScript(script)
 				store, err := OpenOfflineStore(1, rand.New(rand.NewPCG(1, 1)), options)
 				require.NoError(t, err)
-				require.Equal(t, expectedCopy, store.host.suspicion.isDiskSuspect)
+				require.Equal(t, expectedCopy, store.host.suspicion.hasSuspectReplicas())
 				require.NoError(t, store.Close())
 			})
 		}

@@ -14,7 +14,7 @@ import (
 func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
 	for name, changeOwner := range map[string]func(*Host, *replicaRecord){
 		"of another shard":   func(h *Host, record *replicaRecord) { record.ID = domain.NewReplicaID(2, h.loop.ID) },
-		"of another cluster": func(h *Host, _ *replicaRecord) { h.witness.own.Disk++ },
+		"of another cluster": func(h *Host, _ *replicaRecord) { h.witness.GetOwnLSN().Disk++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})

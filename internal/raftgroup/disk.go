@@ -2,11 +2,8 @@ package raftgroup
 
 import (
 	"errors"
-	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -34,24 +31,10 @@ func (h *Host) loadStore() error {
 }
 
 func (h *Host) loadRecords(record diskRecord) error {
-	var marks markList
-	var overrides overrideRecord
-	var ownerLists ownerListRecord
-	var history startHistory
-	var storageWitnesses storageWitnessRecord
-	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
-	for key, value := range map[string]codec.Coder{
-		marksKey: &marks, startsKey: &history, suspicionKey: &h.suspicion.suspicionRecord,
-		storageWitnessesKey: &storageWitnesses, overridesKey: &overrides, ownerListsKey: &ownerLists,
-	} {
-		if err := h.store.decodeValue(key, value); err != nil {
-			return err
-		}
+	h.suspicion = suspicion{witness: h.witness, storeRecord: h.storeSuspicion}
+	if err := h.store.decodeValue(suspicionKey, &h.suspicion.suspicionRecord); err != nil {
+		return err
 	}
-	h.witness.reset(record, h.loop.Random.Uint64(), marks, overrides, history)
-	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}, sentVersionsByNode: map[domain.NodeID]uint64{}, ownerLists: ownerLists}
-	h.witnessSelector.proposer = overrideProposer{host: h, presenceByNode: map[domain.NodeID]coordinatorPresence{}}
-	h.witnessSelector.setRecord(storageWitnesses)
 	if failpoint.IsEnabled("restart-ends-suspicion") {
 		h.suspicion.Replicas = nil
 	}

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -12,52 +11,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
-
-// The owner of the disk is node 0, and bit N of a set stands for node N.
-func TestWitnessQuorumsMeetEveryMajorityAndNeedNoMore(t *testing.T) {
-	for _, counts := range [][2]int{{1, 3}, {3, 0}, {3, 1}, {3, 2}, {3, 3}, {3, 4}, {4, 3}, {5, 3}} {
-		for firstCoordinator := range 2 {
-			var witnesses Witnesses
-			var coordinatorSet, storageSet uint
-			nodeCount := firstCoordinator + counts[0] + counts[1]
-			for node := domain.NodeID(firstCoordinator); int(node) < nodeCount; node++ {
-				if len(witnesses.Coordinators) < counts[0] {
-					witnesses.Coordinators, coordinatorSet = append(witnesses.Coordinators, node), coordinatorSet|1<<node
-				} else {
-					witnesses.StorageNodes, storageSet = append(witnesses.StorageNodes, node), storageSet|1<<node
-				}
-			}
-			var readQuorums, writeQuorums, majorities []uint
-			for set := range uint(1 << nodeCount) {
-				isInSet := func(node domain.NodeID) bool { return node != 0 && set&(1<<node) != 0 }
-				if witnesses.hasReadQuorum(0, isInSet) {
-					readQuorums = append(readQuorums, set)
-				}
-				if witnesses.hasWriteQuorum(0, isInSet) {
-					writeQuorums = append(writeQuorums, set)
-				}
-				if bits.OnesCount(set&coordinatorSet) > counts[0]/2 && bits.OnesCount(set&storageSet) >= min(getMajority(counts[1]), counts[1]) {
-					majorities = append(majorities, set)
-				}
-			}
-			require.Subset(t, writeQuorums, majorities, "%+v", witnesses)
-			require.Subset(t, writeQuorums, readQuorums, "%+v", witnesses)
-			if firstCoordinator > 0 || counts[1] > 1 {
-				require.Subset(t, readQuorums, majorities, "%+v", witnesses)
-			}
-			for _, quorum := range readQuorums {
-				isDisjoint := func(other uint) bool { return quorum&other&^1 == 0 }
-				require.False(t, slices.ContainsFunc(writeQuorums, isDisjoint), "quorum %b of %+v", quorum, witnesses)
-			}
-		}
-	}
-}
 
 // startWitnessedCluster starts a group of three, and three witnesses outside it.
 func startWitnessedCluster(t *testing.T) (c *testCluster, witnesses []*testNode) {
 	ids := []domain.NodeID{4, 5, 6}
-	c = startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: ids} }})
+	c = startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: ids} }})
 	for _, id := range ids {
 		witnesses = append(witnesses, &testNode{id: id, bootRecord: &world.BootRecord{}})
 		require.NoError(t, c.restartNode(witnesses[len(witnesses)-1], vfs.NewCrashableMem()))
@@ -69,7 +29,7 @@ func TestOldDiskWaitsForAQuorumOfWitnesses(t *testing.T) {
 	for name, writeAfterCopy := range map[string]func(c *testCluster, leader, copied *testNode){
 		"copy of a stopped node": func(c *testCluster, leader, copied *testNode) {
 			c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
-				_, isReport := message.(*witnessReport)
+				_, isReport := message.(*witness.Report)
 				return !isReport || (from == copied.id && copied.host.GetDisk() == 0)
 			}
 			leader.disableAttestation()
@@ -137,8 +97,8 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 			}
 			c.RunFor(time.Second)
 			removed := witnesses[1].host
-			removed.manifest.CatalogVersion = test.deletionVersion
-			removed.witness.getWitnesses = func() Witnesses { return Witnesses{Coordinators: test.coordinators} }
+			removed.store.setCatalogVersion(test.deletionVersion)
+			removed.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: test.coordinators} }
 			require.NoError(t, c.restartNode(rolledBack, oldDisk))
 			c.RunFor(time.Minute)
 			require.Zero(t, rolledBack.host.GetDisk())
@@ -171,14 +131,14 @@ func TestEmptiedWitnessesLearnTheMarkOfAStoppedNode(t *testing.T) {
 	}
 	for _, node := range witnesses {
 		require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
-		c.RunFor(repeatInterval + maintenanceInterval)
+		c.RunFor(time.Second)
 	}
 	require.NoError(t, c.restartNode(followers[0], oldDisk))
 	c.waitUntil("the disk is replaced", followers[0].hasQuarantine)
 }
 
 func TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator(t *testing.T) {
-	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3}} }})
+	c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 	leader, followers := c.waitForLeader(c.nodes)
 	rolledBack, stale := followers[0], followers[1]
 	stale.Crash()

@@ -28,7 +28,8 @@ func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
 	c.waitUntil("the check passes", func() bool { return rolledBack.host.GetDisk() == diskID })
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		_, isRaft := message.(*raftMessage)
-		_, isQuery := message.(*witnessQuery)
+		const witnessQueryKind = 42
+		isQuery := message.GetKind() == witnessQueryKind
 		return from != unaware.id && to != unaware.id && !isQuery && (from != leader.id || !isRaft)
 	}
 	c.waitUntil("the disk is replaced", func() bool { return rolledBack.host.GetDisk() != 0 && rolledBack.host.GetDisk() != diskID })
@@ -41,10 +42,10 @@ func TestDelayedMarkOfAnEarlierStartKeepsTheDisk(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	restarted := followers[0]
 	c.RunFor(time.Second)
-	delayed := restarted.host.witness.own
+	delayed := *restarted.host.witness.GetOwnLSN()
 	require.NoError(t, c.restartNode(restarted, restarted.copyDisk()))
 	c.waitUntilApplied(restarted, c.commitEntry(leader, []byte("entry")))
-	leader.Run(func() { require.False(t, leader.host.witness.acceptMark(restarted.id, delayed)) })
+	leader.Run(func() { require.False(t, leader.host.witness.AcceptLSN(restarted.id, delayed)) })
 	c.RunFor(time.Second)
 	require.Equal(t, delayed.Disk, restarted.host.GetDisk())
 }

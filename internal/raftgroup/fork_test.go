@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -52,7 +51,7 @@ func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
 func (c *forkedCluster) crashWithoutMarks() {
 	c.RunFor(2 * maintenanceInterval)
 	c.isolateNode(c.intact)
-	c.intact.Run(func() { c.intact.host.SetValue(marksKey, codec.Append(nil, &markList{}), nil) })
+	c.intact.forgetOtherDisks()
 	c.RunFor(tickInterval)
 	c.intact.Crash()
 	c.Filter = nil

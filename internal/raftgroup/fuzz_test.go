@@ -15,8 +15,6 @@ func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
-		&markList{Marks: []witness.DurableLSN{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
-		&storageWitnessRecord{Lists: []storageWitnessList{{Domains: [][]domain.NodeID{{1, 2}, {3}}}}},
 		&suspicionRecord{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
 		&appliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
 	} {
@@ -25,8 +23,6 @@ func FuzzDiskRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wiretest.CheckRoundTrip[diskRecord](t, data)
 		wiretest.CheckRoundTrip[manifest](t, data)
-		wiretest.CheckRoundTrip[storageWitnessRecord](t, data)
-		wiretest.CheckRoundTrip[markList](t, data)
 		wiretest.CheckRoundTrip[suspicionRecord](t, data)
 		wiretest.CheckRoundTrip[appliedState](t, data)
 	})
@@ -37,9 +33,7 @@ func FuzzMessages(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&raftMessage{peerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
 		&confirmMessage{peerHeader: header, Number: 7, IsReply: true},
-		&witnessQuery{Disk: 5},
 		&positionReply{Term: 4, AppliedIndex: 7, Voters: []domain.ReplicaID{2, 3}},
-		&witnessReply{Mark: header.Mark},
 		&chunkRequest{peerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
 		&chunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
 	} {
@@ -48,9 +42,6 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wiretest.CheckRoundTrip[raftMessage](t, data)
 		wiretest.CheckRoundTrip[confirmMessage](t, data)
-		wiretest.CheckRoundTrip[witnessQuery](t, data)
-		wiretest.CheckRoundTrip[witnessReply](t, data)
-		wiretest.CheckRoundTrip[witnessReport](t, data)
 		wiretest.CheckRoundTrip[positionReply](t, data)
 		wiretest.CheckRoundTrip[chunkRequest](t, data)
 		wiretest.CheckRoundTrip[chunkReply](t, data)

@@ -13,13 +13,13 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.outbox = outbox{
 		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
-		shouldWithholdEntries: g.shouldWithholdEntries, storageListsVersion: &h.witnessSelector.version, resolveSplitVote: g.elector.resolveSplitVote,
+		shouldWithholdEntries: g.shouldWithholdEntries, resolveSplitVote: g.elector.resolveSplitVote,
 	}
 	g.voteGate = voteGate{
-		loop: loop, core: core, attester: &h.attester, diskMark: &h.witness.own,
+		loop: loop, core: core, attester: h.witness.Attester, diskMark: h.witness.GetOwnLSN(),
 		transmitRaftMessage: g.outbox.transmitRaftMessage, extendElection: g.elector.extendElection,
 	}
-	g.commitGate = commitGate{loop: loop, core: core, attester: &h.attester}
+	g.commitGate = commitGate{loop: loop, core: core, attester: h.witness.Attester}
 	g.appender = logAppender{
 		loop: loop, core: core, log: h.store.getLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
 		extendCampaign: g.elector.extendCampaign,

@@ -85,9 +85,24 @@ func (n *testNode) isLeader() bool {
 	return !n.IsDown() && n.getGroup() != nil && n.getGroup().IsLeader()
 }
 
-// disableAttestation makes the process vote and commit without its witnesses, as v0.4.0 does.
+// trustingAttester reports every LSN as attested.
+type trustingAttester struct{ attester }
+
+func (trustingAttester) IsAttested(witness.DurableLSN, witness.Waiter) bool { return true }
+
+// disableAttestation makes the process vote and commit without its witnesses.
 func (n *testNode) disableAttestation() {
-	n.host.attester.getWitnesses = func() Witnesses { return Witnesses{} }
+	group, trusting := n.getGroup(), trustingAttester{n.host.witness.Attester}
+	group.voteGate.attester, group.commitGate.attester = trusting, trusting
+}
+
+// forgetOtherDisks adds the loss of all witnessed LSNs to the next log write.
+func (n *testNode) forgetOtherDisks() {
+	n.Run(func() {
+		for disk := range n.host.witness.GetSequences() {
+			n.host.witness.SetSequence(disk, 0)
+		}
+	})
 }
 
 // copyDisk returns what a power loss would leave on the disk.
@@ -132,7 +147,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }
 	}
 	if options.GetWitnesses == nil {
-		options.GetWitnesses = func() Witnesses { return Witnesses{} }
+		options.GetWitnesses = func() witness.Members { return witness.Members{} }
 	}
 	c := &testCluster{World: world.New(1), t: t, options: options}
 	c.options.FetchCatalogVersion = func(*eventloop.Task) (uint64, error) { return c.catalogVersion, nil }

@@ -40,7 +40,7 @@ type Options struct {
 	// WriteBuffers limits the unflushed changes of all databases. Nil selects 64 MiB.
 	WriteBuffers *engine.Pool
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
-	GetWitnesses func() Witnesses
+	GetWitnesses func() witness.Members
 	// GetCoordinatorLatency, if set, returns the latency of the direct links to a majority of the coordinators.
 	GetCoordinatorLatency func() time.Duration
 	// FetchCatalogVersion returns a version that includes every change committed before the call. Only a suspect disk needs it.
@@ -83,13 +83,8 @@ type Host struct {
 	// groups is sorted by shard.
 	groups []*Group
 
-	witness         markStore
-	witnessView     witnessView
-	witnessSelector witnessSelector
-	attester        attester
-	markReporter    *markReporter
-	suspicion       suspicion
-	acceptance      acceptance
+	witness   *witness.Service
+	suspicion suspicion
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -123,7 +118,9 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		return nil, err
 	}
 	h.store.space.startAccounting()
-	h.startWitness()
+	if err := h.startWitness(); err != nil {
+		return nil, errors.Join(err, h.store.getLog().Close())
+	}
 	h.inbox.registerPeerHandlers()
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
 	eventloop.Handle(loop, h.reconciler.handleDrainQuery)
@@ -154,18 +151,11 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 // assembleHost connects the parts of a Host, and starts nothing.
 func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h := &Host{loop: loop, options: options}
+	h.witness = witness.NewService(loop, witnessHost{h}, witnessHost{h}, options.AcceptedCopyID)
 	h.store = newStore(loop, storeOptions{
 		FS: options.FS, Directory: options.Directory, WAL: options.WAL, MaxLogBytes: options.MaxLogBytes, WriteBuffers: options.WriteBuffers,
 		NewPebbleOptions: options.NewPebbleOptions, OpenDetachedMachine: options.OpenDetachedMachine, GetFileIdentity: options.GetFileIdentity,
-	}, &h.witness.own, h)
-	h.witnessView.getOwnWitnesses = options.GetWitnesses
-	h.attester = attester{
-		loop: loop, getWitnesses: h.witnessView.getWitnesses, recordCoordinators: h.witnessView.recordCoordinators,
-		getOwnStorageLists: func() ([]storageWitnessList, uint64) {
-			return h.witnessSelector.getLists(), h.witness.getOverrideRecord().AdoptedEpoch
-		},
-		progress: map[attestationKey]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
-	}
+	}, h.witness.GetOwnLSN(), h)
 	h.fetcher = snapshotFetcher{loop: loop, store: h.store, bytesPerSecond: options.SnapshotBytesPerSecond}
 	h.fetcher.space = snapshotSpace{loop: loop, store: h.store, shortages: map[domain.ShardID]spaceShortage{}}
 	h.rebuilder = rebuilder{
@@ -176,7 +166,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, interval: options.ScrubInterval, store: h.store, host: h,
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
-	h.inbox = inbox{loop: loop, witness: &h.witness, rebuilder: &h.rebuilder, host: h}
+	h.inbox = inbox{loop: loop, witness: h.witness, rebuilder: &h.rebuilder, host: h}
 	h.quarantines = quarantineList{node: loop.ID, files: h.store.files, host: h}
 	h.forkArchiver = forkArchiver{loop: loop, store: h.store, rebuilder: &h.rebuilder, host: h}
 	h.reconciler = reconciler{
@@ -195,17 +185,17 @@ func (h *Host) GetDisk() domain.DiskID {
 	if !h.isVerified {
 		return 0
 	}
-	return h.witness.own.Disk
+	return h.witness.GetOwnLSN().Disk
 }
 
 // IsSuspect reports whether a replica has yet to catch up before it votes freely, or the node before it counts as a witness.
 // It stays true while a power loss could undo either.
 func (h *Host) IsSuspect() bool {
-	return h.suspicion.hasSuspectReplicas() || h.suspicion.LacksMarks || h.suspicion.unwrittenCount > 0
+	return h.suspicion.hasSuspectReplicas() || h.witness.NeedsMerge() || h.suspicion.unwrittenCount > 0
 }
 
-// LacksMarks reports whether the node has yet to fetch the marks that it needs as a witness.
-func (h *Host) LacksMarks() bool { return h.suspicion.LacksMarks }
+// GetWitness returns the node's part of the witness protocol.
+func (h *Host) GetWitness() *witness.Service { return h.witness }
 
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }

@@ -8,12 +8,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // inbox passes the messages and requests that a node receives to the addressed groups.
 type inbox struct {
 	loop      *eventloop.Loop
-	witness   *markStore
+	witness   *witness.Service
 	rebuilder *rebuilder
 	host      interface {
 		isDiskVerified() bool
@@ -58,7 +59,7 @@ func (i *inbox) registerPeerHandlers() {
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
 func (i *inbox) findRecipient(header *peerHeader) *Group {
-	if !i.witness.acceptMark(header.From.GetNode(), header.Mark) {
+	if !i.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
 		return nil
 	}
 	group := i.host.FindGroup(header.Shard)
@@ -126,7 +127,6 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgAppResp:
 		sender.needsSnapshot = sender.needsSnapshot && message.Reject
-		g.host.attester.confirmStorageLists(message, &g.commitGate)
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.store.requestWrite() // See scheduleAppend.

@@ -24,8 +24,7 @@ func (h *Host) Bootstrap(shard domain.ShardID, id domain.ReplicaID, founders []d
 func (h *Host) Reconcile(state *cluster.State) {
 	h.reconciler.desiredState = state
 	h.reconciler.stopReplacedReplicas()
-	h.witness.fetchMarks() // The node may have become a witness, and its predecessor is about to leave.
-	h.witnessSelector.probeWitnesses()
+	h.witness.StartMerge() // The node may have become a witness, and its predecessor is about to leave.
 	h.wakeLifecycle()
 }
 
@@ -100,7 +99,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		}
 		inUse = append(inUse, record.getDirectoryName())
 	}
-	diskCheck{h}.checkDisk(task)
+	h.checkDisk(task)
 	if h.isStopping() {
 		return nil
 	}

@@ -33,7 +33,7 @@ func (c *testCluster) addEmptyNode() *testNode {
 func (c *testCluster) assignReplicas(nodes ...*testNode) {
 	shard := cluster.Shard{ID: testShard, Founders: c.founders}
 	for _, node := range c.nodes {
-		shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(1, node.id), Disk: node.host.witness.own.Disk})
+		shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(1, node.id), Disk: node.host.witness.GetOwnLSN().Disk})
 	}
 	for _, node := range nodes {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 1, Shards: []cluster.Shard{shard}}) })
@@ -84,7 +84,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	copied.Crash()
 	c.allowLinksWithin(copied, stale, removed)
 	c.RunFor(time.Second)
-	clear(stale.host.witness.marks) // A power loss takes the marks that it has not stored.
+	stale.forgetOtherDisks() // A power loss takes the marks that it has not stored.
 	c.restartOnCopy(copied, oldDisk)
 	c.RunFor(5 * time.Second)
 	stale.getGroup().database.isApplyPaused = false

@@ -31,8 +31,6 @@ func (h *Host) runMaintenance() {
 	if !h.isVerified {
 		return
 	}
-	h.witness.storeMarks()
-	h.markReporter.sendPeriodicReports()
 	h.repairLog()
 	h.fetcher.space.expireShortages()
 	for _, group := range h.groups {

@@ -154,7 +154,7 @@ func TestReplacementOnASpareSurvivesDiskLossAtEachStep(t *testing.T) {
 			group, kept, down, spare := leader.getGroup(), followers[0], followers[1], &testNode{id: 4}
 			down.Crash()
 			require.NoError(t, c.restartNode(spare, vfs.NewCrashableMem()))
-			successor := cluster.Replica{ID: domain.NewReplicaID(2, spare.id), Disk: spare.host.witness.own.Disk}
+			successor := cluster.Replica{ID: domain.NewReplicaID(2, spare.id), Disk: spare.host.witness.GetOwnLSN().Disk}
 			spare.Run(func() {
 				spare.host.Reconcile(&cluster.State{Version: 1, Shards: []cluster.Shard{{ID: testShard, Replicas: []cluster.Replica{successor}}}})
 			})

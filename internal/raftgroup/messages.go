@@ -33,7 +33,7 @@ type raftMessage struct {
 	LogChecksum uint32
 	// DataChecksum is the result of computeDataChecksum at the sender. It is zero before format version 5.
 	DataChecksum uint32
-	// StorageListsVersion is the sender's witnessSelector.version.
+	// StorageListsVersion is set only by v0.5.0, and ignored.
 	StorageListsVersion uint64
 	// deferral is not encoded.
 	deferral wire.Deferral

@@ -13,7 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // MinOfflineVersion is the format version in which an OfflineStore writes, until RaiseActiveVersion.
@@ -51,23 +50,17 @@ func (s *OfflineStore) Close() error { return s.host.store.getLog().Close() }
 
 // GetDisk returns the disk's identity and sequence number.
 func (s *OfflineStore) GetDisk() (domain.DiskID, uint64) {
-	return s.host.witness.own.Disk, s.host.witness.own.Sequence
+	return s.host.witness.GetOwnLSN().Disk, s.host.witness.GetOwnLSN().Sequence
 }
 
 // GetWitnessedSequences returns the highest sequence number that the node has seen of each other disk.
 func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
-	sequences := map[domain.DiskID]uint64{}
-	for disk, mark := range s.host.witness.marks {
-		sequences[disk] = mark.Sequence
-	}
-	return sequences
+	return s.host.witness.GetSequences()
 }
 
 // SetMark makes the node refuse disk exactly if it starts below sequence.
 func (s *OfflineStore) SetMark(disk domain.DiskID, sequence uint64) {
-	w := &s.host.witness
-	w.marks[disk] = witness.DurableLSN{Disk: disk, Sequence: sequence}
-	s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
+	s.host.witness.SetSequence(disk, sequence)
 }
 
 // IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new
@@ -158,7 +151,6 @@ func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, f
 		_, err = machine.AdoptSeed(seed)
 	}
 	h.store.recordReplica(created.record)
-	s.SetValue(storageWitnessesKey, nil) // The recovered cluster may lack those nodes.
 	h.store.addUpdate(created.buildFirstUpdate())
 	return errors.Join(err, created.db.Flush(), created.db.Close())
 }

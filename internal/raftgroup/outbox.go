@@ -26,9 +26,7 @@ type outbox struct {
 	voteGate      *voteGate
 	store         *diskStore
 	quorumLatency *time.Duration
-	// storageListsVersion is witnessSelector.version, and only read.
-	storageListsVersion *uint64
-	host                interface {
+	host          interface {
 		isDiskVerified() bool
 	}
 	shouldWithholdEntries func(to domain.ReplicaID, previousIndex uint64) bool
@@ -70,7 +68,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		return // To raft, the message is lost.
 	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
-	encoded.SenderCommit, encoded.StorageListsVersion = o.core.hardState.GetCommit(), *o.storageListsVersion
+	encoded.SenderCommit = o.core.hardState.GetCommit()
 	if usage := o.store.space.getUsage(); usage.IsNearFull() {
 		encoded.IsNearFull, encoded.Usage = true, usage
 	}

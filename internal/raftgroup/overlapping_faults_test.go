@@ -141,12 +141,12 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	witnesses[0].Crash()
 	witnesses[0] = &testNode{id: 7}
-	c.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{4, 5, 6, 7}} }
+	c.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6, 7}} }
 	require.NoError(t, c.restartNode(witnesses[0], vfs.NewCrashableMem()))
-	witnesses[0].host.witness.getWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{4, 5, 6}} }
+	witnesses[0].host.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6}} }
 	c.waitUntil("the disk is verified", func() bool { return witnesses[0].host.GetDisk() != 0 })
 	require.True(t, witnesses[0].host.suspicion.LacksMarks)
-	witnesses[0].host.witness.getWitnesses = c.options.GetWitnesses
+	witnesses[0].host.options.GetWitnesses = c.options.GetWitnesses
 	c.RunFor(time.Second)
 	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
 	c.waitForLeader(c.nodes)
@@ -155,7 +155,7 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 // The power fails just after the catalog has listed node 7, and node 5 stays down. Node 4 has missed the marks of
 // a rolled-back disk, so node 7 must get them from node 6.
 func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
-	for name, changed := range map[string]Witnesses{
+	for name, changed := range map[string]witness.Members{
 		"added": {Coordinators: []domain.NodeID{4, 5, 6, 7}},
 		"moved": {Coordinators: []domain.NodeID{4, 5, 7}, LeavingCoordinators: []domain.NodeID{6}},
 	} {
@@ -173,8 +173,7 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 				node.Crash()
 			}
 
-			c.options.GetWitnesses = func() Witnesses { return changed }
-			added.host.witness.getWitnesses = c.options.GetWitnesses
+			c.options.GetWitnesses = func() witness.Members { return changed }
 			added.Run(func() { added.host.suspicion.noteCreatedReplica(replicaRecord{Shard: domain.CatalogShard}, false) })
 			c.RunFor(time.Second)
 			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
@@ -203,19 +202,6 @@ func TestForkedReplicaIsRebuiltFromALeaderThatNeedsIt(t *testing.T) {
 	}
 }
 
-func TestSpareCoordinatorIsNotTakenForWipedInFormat3(t *testing.T) {
-	w := &markStore{marks: map[domain.DiskID]witness.DurableLSN{}}
-	stored := map[string][]byte{}
-	w.witnessEnvironment = witnessEnvironment{
-		getWitnesses: func() Witnesses { return Witnesses{} }, storeValue: func(key string, value []byte) { stored[key] = value },
-		isVerified: func() bool { return true }, isStopping: func() bool { return false },
-		suspicion: &suspicion{suspicionRecord: suspicionRecord{LacksMarks: true}, storeRecord: func() {}},
-	}
-	w.finishFetch()
-	require.False(t, w.suspicion.LacksMarks)
-	require.NotEmpty(t, stored[marksKey], "openSuspicion takes a disk without this record for wiped")
-}
-
 // The first crash keeps both names of the marker's rename, and the second interrupts the next start.
 func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
 	c := startCluster(t, 1, Options{})
@@ -235,6 +221,6 @@ func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
 	require.NotEmpty(t, disks)
 	for _, disk := range disks {
 		require.NoError(t, c.restartNode(node, disk))
-		require.False(t, node.host.suspicion.isDiskSuspect)
+		require.False(t, node.host.suspicion.hasSuspectReplicas())
 	}
 }

@@ -26,7 +26,6 @@ const (
 
 	diskKey     = "replication/disk"
 	manifestKey = "replication/manifest"
-	marksKey    = "replication/marks"
 
 	diskFormatVersion = 1
 )

@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"cmp"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -11,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // suspicionKey holds a suspicionRecord.
@@ -22,10 +22,8 @@ type suspicionRecord struct {
 	ID string
 	// Replicas may lack votes or acknowledged entries. Each has a voteGuard.
 	Replicas []domain.ReplicaID
-	// LacksMarks is true while the node may lack marks that it has stored as a witness.
-	LacksMarks bool
-	// IsNewWitness narrows LacksMarks to the marks from before the node became a coordinator. It has lost none.
-	IsNewWitness bool
+	// LacksMarks and IsNewWitness encode a witness.State; see witnessStates.
+	LacksMarks, IsNewWitness bool
 	// MayLackReplicas is true until a suspect disk has all replicas that the catalog assigned before its start.
 	MayLackReplicas bool
 }
@@ -40,14 +38,27 @@ func (m *suspicionRecord) Code(c *codec.Codec) {
 	c.CodeBool(&m.MayLackReplicas)
 }
 
+// witnessStates lists the stored form of each witness.State. Earlier releases read StateUnverified as StateVerified.
+var witnessStates = map[witness.State][2]bool{
+	witness.StateVerified: {false, false}, witness.StateUnverified: {false, true}, witness.StateWiped: {true, false}, witness.StateNew: {true, true},
+}
+
+func (m *suspicionRecord) getWitnessState() witness.State {
+	for state, flags := range witnessStates {
+		if flags == [2]bool{m.LacksMarks, m.IsNewWitness} {
+			return state
+		}
+	}
+	return witness.StateWiped
+}
+
 // suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
 // witness knows of: it is a copy, it is behind the BootRecord, or its last log record was damaged.
 type suspicion struct {
 	suspicionRecord
+	witness *witness.Service
 	// storeRecord adds the record to the next log write.
 	storeRecord func()
-	// isDiskSuspect is true if this start found a suspect disk, or replicas that an earlier start left suspect.
-	isDiskSuspect bool
 	// isDiskCurrent is true if the BootRecord proves that the disk has lost no write since the last process.
 	isDiskCurrent bool
 	// startID names the state of the disk at this start, for Options.AcceptedCopyID.
@@ -57,11 +68,6 @@ type suspicion struct {
 	catalogVersion *uint64
 	// unwrittenCount is the number of calls of storeRecord whose write has not finished.
 	unwrittenCount int
-}
-
-// computeSuspicionID takes evidence that is the same at each start, until the disk check passes.
-func computeSuspicionID(evidence ...any) string {
-	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, evidence...)))
 }
 
 // suspectDisk makes all replicas suspect.
@@ -78,23 +84,22 @@ func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
 func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
 
 func (s *suspicion) createGuards() {
-	s.guards, s.isDiskSuspect = map[domain.ReplicaID]*voteGuard{}, s.hasSuspectReplicas()
+	s.guards = map[domain.ReplicaID]*voteGuard{}
 	for _, id := range s.Replicas {
 		s.guards[id] = newVoteGuard()
 	}
 }
 
-// setLacksMarks takes true when the node becomes a witness, and false once it has the marks.
-func (s *suspicion) setLacksMarks(lacksMarks bool) {
-	s.LacksMarks, s.IsNewWitness = lacksMarks, lacksMarks && (s.IsNewWitness || !s.LacksMarks)
-	s.storeRecord()
+// clearAll removes all guards. The next storeRecord makes that durable.
+func (s *suspicion) clearAll() {
+	s.suspicionRecord = suspicionRecord{}
+	s.createGuards()
 }
 
 // noteCreatedReplica must precede the log write that creates the replica.
 func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 	if record.Shard == domain.CatalogShard {
-		// The node becomes a witness of every disk.
-		s.setLacksMarks(!isFounder)
+		s.witness.NoteCatalogReplica(isFounder)
 	}
 	if s.MayLackReplicas && s.guards[record.ID] == nil {
 		// The lost writes may include an earlier creation of this replica.
@@ -102,9 +107,9 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 	}
 }
 
-// suspectReplica takes a replica without a guard, and returns its new one. No ID that has accepted this start lifts it.
+// suspectReplica returns a new guard for the replica id, which has none. The AcceptedCopyID of this start does not remove that guard.
 func (s *suspicion) suspectReplica(id domain.ReplicaID) *voteGuard {
-	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, computeSuspicionID(s.startID, "replica", id)), append(s.Replicas, id), newVoteGuard()
+	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, witness.ComputeID(s.startID, "replica", id)), append(s.Replicas, id), newVoteGuard()
 	s.storeRecord()
 	return s.guards[id]
 }
@@ -140,14 +145,17 @@ func (s *suspicion) clearReplica(id domain.ReplicaID) {
 // openSuspicion completes the stored record with the evidence against the disk that has just been opened.
 func (h *Host) openSuspicion(record diskRecord) error {
 	id, err := h.store.copyDetector.inspectMarkers(h.store.getLog().GetValue(markerKey), record.Sequence)
+	if err != nil {
+		return err
+	}
 	if h.store.getLog().GetValue(wal.LostTailKey) != nil {
-		id = computeSuspicionID(id, record)
+		id = witness.ComputeID(id, record)
 	}
 	bootID, bootSequence := "", uint64(0)
 	if h.options.BootRecord != nil {
 		bootID, bootSequence = h.options.BootRecord.GetBootID(), h.options.BootRecord.ReadSequence(record.Disk)
 	}
-	h.suspicion.startID = computeSuspicionID(record, bootID, bootSequence)
+	h.suspicion.startID = witness.ComputeID(record, bootID, bootSequence)
 	if id == "" && record.Sequence < bootSequence {
 		id = h.suspicion.startID
 	}
@@ -155,24 +163,30 @@ func (h *Host) openSuspicion(record diskRecord) error {
 	h.suspicion.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
 	if id != "" {
 		h.suspicion.suspectDisk(id, h.store.listReplicas())
-	} else if h.store.getLog().GetValue(suspicionKey) == nil && h.store.getLog().GetValue(marksKey) == nil && len(h.store.listReplicas()) == 0 {
+	} else if h.store.getLog().GetValue(suspicionKey) == nil && len(h.store.listReplicas()) == 0 {
 		h.suspicion.LacksMarks = true // The disk may have been wiped.
 	}
-	h.openAcceptance()
-	return err
+	h.suspicion.createGuards()
+	disk := witness.Disk{
+		ID: record.Disk, Sequence: record.Sequence, State: h.suspicion.getWitnessState(),
+		IsCurrent: h.suspicion.isDiskCurrent, IsSuspect: h.suspicion.hasSuspectReplicas(), AcceptanceID: h.suspicion.startID,
+	}
+	if disk.IsSuspect {
+		disk.AcceptanceID = h.suspicion.ID
+	}
+	if err := h.witness.OpenDisk(disk); err != nil {
+		return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
+	}
+	return nil
 }
 
-// storeSuspicion implements suspicion.storeRecord. Format 3 lacks the record, so the whole store remains a
-// copy while any replica is suspect.
+// storeSuspicion implements suspicion.storeRecord.
 func (h *Host) storeSuspicion() {
-	copyID := ""
-	if h.loop.IsVersionActive(codec.Version4) {
-		h.store.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
-		h.store.copyDetector.identity = h.store.copyDetector.currentIdentity // Until now, v0.3.0 had to recognize it.
-	} else if h.suspicion.hasSuspectReplicas() {
-		copyID = h.suspicion.ID
-	}
-	if value := h.store.copyDetector.encodeRecord(copyID); value != nil {
+	flags := witnessStates[h.witness.GetState()]
+	h.suspicion.LacksMarks, h.suspicion.IsNewWitness = flags[0], flags[1]
+	h.store.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
+	h.store.copyDetector.identity = h.store.copyDetector.currentIdentity // It replaces an identity in the form of v0.3.0.
+	if value := h.store.copyDetector.encodeRecord(""); value != nil {
 		h.store.addValue(markerKey, value)
 	}
 	h.suspicion.unwrittenCount++

@@ -15,7 +15,7 @@ import (
 type voteGate struct {
 	loop     *eventloop.Loop
 	core     *raftCore
-	attester *attester
+	attester attester
 	// diskMark is the disk's, and only read.
 	diskMark            *witness.DurableLSN
 	transmitRaftMessage func(*raftpb.Message)
@@ -41,21 +41,21 @@ func (v *voteGate) withholdVote(message *raftpb.Message) bool {
 	if !slices.ContainsFunc(v.withheld, func(other *raftpb.Message) bool { return other.GetTo() == message.GetTo() }) {
 		v.withheld = append(v.withheld, message)
 	}
-	v.releaseAttested()
+	v.ReleaseAttested()
 	return true
 }
 
-// needsRecoveries implements attestationWaiter.
-func (*voteGate) needsRecoveries() bool { return false }
+// NeedsRecoveries implements witness.Waiter.
+func (*voteGate) NeedsRecoveries() bool { return false }
 
-// releaseAttested implements attestationWaiter.
-func (v *voteGate) releaseAttested() {
+// ReleaseAttested implements witness.Waiter.
+func (v *voteGate) ReleaseAttested() {
 	if len(v.withheld) == 0 || v.core.isStopped || v.withheld[0].GetTerm() != v.core.GetTerm() {
 		v.withheld = nil
 		return
 	}
-	if !v.attester.isAttested(v.loop.ID, v.mark, v) {
-		v.attester.requestAttestation(v.loop.ID, v.mark, v)
+	if !v.attester.IsAttested(v.mark, v) {
+		v.attester.RequestAttestation(v.mark, v)
 		return
 	}
 	for _, message := range v.withheld {

@@ -5,9 +5,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // voteGuard keeps a suspect replica from contradicting the votes and acknowledgements that it may have lost.
@@ -27,6 +29,29 @@ type voteGuard struct {
 	last      wal.Position
 	hasBounds bool
 	probe     electionProbe
+}
+
+// positionReply answers a suspect replica, inside a chunkReply. See voteGuard.
+type positionReply struct {
+	Term uint64
+	// Last is the end of the sender's log.
+	Last wal.Position
+	// Voters is the configuration at AppliedIndex.
+	AppliedIndex uint64
+	Voters       []domain.ReplicaID
+	// IsConfirmedLeader reports that the sender leads, and that a majority knew no later term after the query arrived.
+	IsConfirmedLeader bool
+}
+
+// Code implements codec.Coder.
+func (m *positionReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	codec.CodeInt(c, &m.Term)
+	codec.CodeInt(c, &m.Last.Index)
+	codec.CodeInt(c, &m.Last.Term)
+	codec.CodeInt(c, &m.AppliedIndex)
+	codec.CodeList(c, &m.Voters, (*domain.ReplicaID).Code)
+	c.CodeBool(&m.IsConfirmedLeader)
 }
 
 func newVoteGuard() *voteGuard { return &voteGuard{answers: map[domain.ReplicaID]*positionReply{}} }
@@ -108,14 +133,15 @@ func (h *Host) ListWaitingShards() (shards []domain.ShardID) {
 }
 
 // warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
-func (c diskCheck) warnOfSuspectReplicas() {
+func (h *Host) warnOfSuspectReplicas() {
 	var absent []domain.NodeID
-	for _, shard := range c.host.ListWaitingShards() {
-		for _, id := range c.host.FindGroup(shard).guardDriver.getVoteGuard().listAbsentVoters() {
+	for _, shard := range h.ListWaitingShards() {
+		for _, id := range h.FindGroup(shard).guardDriver.getVoteGuard().listAbsentVoters() {
 			absent = append(absent, id.GetNode())
 		}
 	}
 	if slices.Sort(absent); len(absent) > 0 {
-		c.warnOfAbsentNodes(slices.Compact(absent))
+		h.loop.Logger.Warn(witness.SuspectDiskWarning, "absent", slices.Compact(absent),
+			"reason", "replicas wait for their peers; start the absent nodes, or restart with the flag if they are lost for good", "flag", "--accept-copied-disk="+h.suspicion.ID)
 	}
 }

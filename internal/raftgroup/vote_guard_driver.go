@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +12,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const (
+	positionQueryTimeout = 10 * time.Second
+	commitPollInterval   = 25 * time.Millisecond
 )
 
 // voteGuardDriver exchanges the messages that the voteGuards of a group need, and applies the replica's own guard.
@@ -65,7 +71,7 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 			continue
 		}
 		query := &chunkRequest{peerHeader: d.outbox.newPeerHeader(0, 0), Transfer: uint64(id)}
-		d.loop.Call(id.GetNode(), query, witnessCallTimeout, func(message wire.Message, _ error) {
+		d.loop.Call(id.GetNode(), query, positionQueryTimeout, func(message wire.Message, _ error) {
 			var answer positionReply
 			if reply, ok := message.(*chunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
 				guard.addAnswer(id, &answer)
@@ -110,7 +116,7 @@ func (d *voteGuardDriver) commitEmptyEntry(done func()) {
 	term := d.core.GetTerm()
 	index, isProposed := d.core.appendEntry(func() error { return d.core.raft.Propose(nil) })
 	d.loop.StartTask(func(task *eventloop.Task) {
-		for ; isProposed && d.core.isLeader && d.core.GetTerm() == term; task.Sleep(markInterval) {
+		for ; isProposed && d.core.isLeader && d.core.GetTerm() == term; task.Sleep(commitPollInterval) {
 			if d.core.hardState.GetCommit() >= index {
 				done()
 				return

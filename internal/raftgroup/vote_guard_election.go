@@ -27,7 +27,7 @@ func (d *voteGuardDriver) probeElection(guard *voteGuard, member domain.ReplicaI
 		return
 	}
 	d.loop.StartTask(func(task *eventloop.Task) {
-		message, _ := task.Call(member.GetNode(), &wire.GroupRequest{Target: target}, witnessCallTimeout)
+		message, _ := task.Call(member.GetNode(), &wire.GroupRequest{Target: target}, positionQueryTimeout)
 		group, isLeader := message.(*wire.GroupReply)
 		switch {
 		case !isLeader || !guard.isWaiting() || probe.isRunning:
@@ -40,7 +40,7 @@ func (d *voteGuardDriver) probeElection(guard *voteGuard, member domain.ReplicaI
 			index := slices.IndexFunc(others, func(r wire.ReplicaStatus) bool { return r.IsVoter && r.IsCaughtUp })
 			if index >= 0 && !slices.ContainsFunc(others, func(r wire.ReplicaStatus) bool { return !isInTerm(task, target, r, group.Term) }) {
 				probe.commonTerm = group.Term
-				_, _ = task.Call(member.GetNode(), &wire.TransferRequest{Target: target, Node: others[index].ID.GetNode()}, witnessCallTimeout)
+				_, _ = task.Call(member.GetNode(), &wire.TransferRequest{Target: target, Node: others[index].ID.GetNode()}, positionQueryTimeout)
 			}
 		}
 	})
@@ -48,7 +48,7 @@ func (d *voteGuardDriver) probeElection(guard *voteGuard, member domain.ReplicaI
 
 // isInTerm also requires the leader's contact with replica, since the reply does not name the replica of its node.
 func isInTerm(task *eventloop.Task, target wire.Target, replica wire.ReplicaStatus, term uint64) bool {
-	message, _ := task.Call(replica.ID.GetNode(), &wire.LeaderRequest{Target: target}, witnessCallTimeout)
+	message, _ := task.Call(replica.ID.GetNode(), &wire.LeaderRequest{Target: target}, positionQueryTimeout)
 	reply, ok := message.(wire.ShardReply)
 	return ok && replica.IsActive && reply.GetHeader().Term == term
 }

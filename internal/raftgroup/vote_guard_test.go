@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const unwitnessedEntry = "on no witness"
@@ -36,16 +37,18 @@ func startCopiedCluster(t *testing.T) *copiedCluster {
 	c.RunFor(3 * maintenanceInterval)
 	c.oldDisk = c.copied.copyDisk()
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isReport := message.(*witnessReport)
+		_, isReport := message.(*witness.Report)
 		return !isReport
 	}
 	leader.disableAttestation()
 	c.index = c.commitEntry(leader, []byte(unwitnessedEntry))
 	c.copied.Crash()
+	c.isolateNode(leader)
+	leader.forgetOtherDisks()
+	c.RunFor(tickInterval)
 	leader.Crash()
 	c.RunFor(time.Second)
 	c.Filter = nil
-	require.NoError(t, leader.host.store.getLog().Write(wal.Batch{Values: map[string][]byte{marksKey: codec.Append(nil, &markList{})}}))
 	return c
 }
 
@@ -235,8 +238,8 @@ func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
 			// The other holder of the marks returns, but sends no periodic report.
 			rolledBack.Crash()
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-				report, isReport := message.(*witnessReport)
-				return !isReport || report.Mark.Disk != rolledBack.host.witness.own.Disk
+				report, isReport := message.(*witness.Report)
+				return !isReport || report.LSN.Disk != rolledBack.host.witness.GetOwnLSN().Disk
 			}
 			c.restartNodes(witnesses[2])
 			c.waitUntil("the witness has the marks", func() bool { return !witnesses[1].host.IsSuspect() })

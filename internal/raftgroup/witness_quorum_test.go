@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
@@ -24,12 +23,11 @@ func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
 	return nodes
 }
 
-// startCoordinators starts a group on the coordinators 1 to 3, and otherNodes. All share the view witnesses.
-func startCoordinators(t *testing.T, witnesses *Witnesses, otherNodes ...domain.NodeID) (*testCluster, []*testNode) {
-	witnesses.Coordinators = []domain.NodeID{1, 2, 3}
-	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return *witnesses }})
+// startCoordinators starts a group on the coordinators 1 to 3.
+func startCoordinators(t *testing.T) *testCluster {
+	c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 	c.waitForLeader(c.nodes)
-	return c, c.startWitnesses(otherNodes...)
+	return c
 }
 
 // electsLeader reports whether one of candidates leads within a minute.
@@ -43,7 +41,9 @@ func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[1].Crash()
 	c.RunFor(3 * maintenanceInterval)
-	c.options.GetWitnesses = func() Witnesses { return Witnesses{CatalogVersion: 1, Coordinators: []domain.NodeID{5, 6, 7}} }
+	c.options.GetWitnesses = func() witness.Members {
+		return witness.Members{CatalogVersion: 1, Coordinators: []domain.NodeID{5, 6, 7}}
+	}
 	witnesses = append(witnesses, c.startWitnesses(7)...)
 	witnesses[2].Crash()
 	disk := followers[0].copyDisk()
@@ -53,86 +53,6 @@ func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 	c.restartNodes(witnesses[2:]...)
 	require.NoError(t, c.restartNode(followers[0], disk))
 	c.waitUntil("the disk is replaced", followers[0].hasQuarantine)
-}
-
-func TestCurrentDiskStartsWithWipedWitnesses(t *testing.T) {
-	c, storageNodes := startCoordinators(t, &Witnesses{StorageNodes: []domain.NodeID{4, 5}}, 4, 5)
-	c.nodes[1].bootRecord = &world.BootRecord{}
-	c.restartNodes(c.nodes[1])
-	c.RunFor(3 * time.Second)
-	crashNodes(c.nodes[:2]...)
-	for _, node := range storageNodes {
-		require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
-	}
-	c.restartNodes(c.nodes[1])
-	c.waitUntil("the disk has passed its check", func() bool { return c.nodes[1].host.GetDisk() != 0 })
-	c.waitForLeader(c.nodes[1:])
-}
-
-// Two of the three voters run in each case. P8 requires that they elect a leader.
-func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
-	zones := map[domain.NodeID]string{4: "a", 5: "b", 6: "c", 7: "c"}
-	for name, test := range map[string]struct {
-		storageNodeCount, runningCount int
-		zonesByNode                    map[domain.NodeID]string
-		// absence is how long the other storage nodes are down before the voters stop.
-		absence                  time.Duration
-		isRebooted, isKnownIssue bool
-	}{
-		"most storage nodes are down":                  {storageNodeCount: 6, runningCount: 2},
-		"a zone is down and a voter reboots":           {storageNodeCount: 4, runningCount: 2, zonesByNode: zones, isRebooted: true},
-		"most have long been down and a voter reboots": {storageNodeCount: 6, runningCount: 2, absence: witnessSilenceTimeout, isRebooted: true},
-		"all but one have long been down":              {storageNodeCount: 3, runningCount: 1, absence: witnessSilenceTimeout},
-		"all have long been down":                      {storageNodeCount: 2, absence: witnessSilenceTimeout},
-		// The stopped nodes are a quorum of the other kind, so these cases must wait; see journal/storage-witnesses.md.
-		"all but one have just failed":                  {storageNodeCount: 3, runningCount: 1, isKnownIssue: true},
-		"half run, but in one of three zones":           {storageNodeCount: 4, runningCount: 2, zonesByNode: map[domain.NodeID]string{4: "a", 5: "a", 6: "b", 7: "c"}, isKnownIssue: true},
-		"half have just failed and a voter reboots":     {storageNodeCount: 2, runningCount: 1, isRebooted: true, isKnownIssue: true},
-		"there are none and a voter has no boot record": {isRebooted: true, isKnownIssue: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			ids := []domain.NodeID{4, 5, 6, 7, 8, 9}[:test.storageNodeCount]
-			c, storageNodes := startCoordinators(t, &Witnesses{StorageNodes: ids, ZonesByNode: test.zonesByNode}, ids...)
-			record := &world.BootRecord{}
-			c.nodes[1].bootRecord, c.nodes[2].bootRecord = record, &world.BootRecord{}
-			c.restartNodes(c.nodes[1:]...)
-			c.RunFor(3 * time.Second)
-			c.waitForLeader(c.nodes)
-			crashNodes(storageNodes[test.runningCount:]...)
-			c.RunFor(test.absence + maintenanceInterval)
-			if crashNodes(c.nodes...); test.isRebooted {
-				record.RestartMachine()
-			}
-			c.restartNodes(c.nodes[1:]...)
-			var violation error
-			if !c.electsLeader(c.nodes[1:]) {
-				violation = errors.New("the majority has no leader")
-			}
-			if test.isKnownIssue {
-				knownissue.ExpectFailure(t, violation, "has no leader")
-			} else {
-				require.NoError(t, violation)
-			}
-		})
-	}
-}
-
-// Before format 5, node 4 replaces node 2 as a witness before it does so as a voter. Nodes 1 and 4 are down.
-func TestMajorityElectsALeaderWithoutTheSuccessorOfAVoter(t *testing.T) {
-	witnesses := &Witnesses{}
-	c, _ := startCoordinators(t, witnesses)
-	c.nodes[1].bootRecord, c.nodes[2].bootRecord = &world.BootRecord{}, &world.BootRecord{}
-	c.restartNodes(c.nodes[1:]...)
-	c.RunFor(3 * time.Second)
-	c.waitForLeader(c.nodes)
-	crashNodes(c.nodes...)
-	*witnesses = Witnesses{Coordinators: []domain.NodeID{1, 3, 4}, LeavingCoordinators: []domain.NodeID{2}}
-	c.restartNodes(c.nodes[1:]...)
-	var violation error
-	if !c.electsLeader(c.nodes[1:]) {
-		violation = errors.New("the majority has no leader")
-	}
-	knownissue.ExpectFailure(t, violation, "has no leader")
 }
 
 // The snapshot of the witness lacks no Raft state, since it has no replica.

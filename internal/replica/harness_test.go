@@ -20,6 +20,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -120,7 +121,7 @@ func (c *testCluster) waitForLeader(nodes []*testNode) {
 
 func (c *testCluster) startService(node *testNode) *raftgroup.Host {
 	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
-		FS: node.disk, Directory: "/data", GetWitnesses: func() raftgroup.Witnesses { return raftgroup.Witnesses{} },
+		FS: node.disk, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
 			return node.service.NewMachine(group, db, seed)

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -49,25 +47,7 @@ func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
 
 func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 	return !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return !p.hasMajority(s, shard) }) &&
-		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) }) && hasWitnessQuorum(s, p.core)
-}
-
-// hasWitnessQuorum reports whether healthy, which has a majority of the coordinators, can attest their marks.
-// A bare majority needs other storage nodes in two failure domains, or in one of two; see raftgroup.Witnesses. The majority
-// of any shard provides them, unless it includes a coordinator or is in one zone.
-func hasWitnessQuorum(s *simulation, healthy []*machine) bool {
-	var coordinators []*machine
-	for _, id := range s.getState().ListWitnessCoordinators() {
-		coordinators = append(coordinators, s.getMachine(id))
-	}
-	isDomain, isHealthyDomain := map[string]bool{}, map[string]bool{}
-	for _, m := range excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...) {
-		name := cmp.Or(m.Zone, fmt.Sprint(m.ID))
-		if isDomain[name] = true; slices.Contains(healthy, m) {
-			isHealthyDomain[name] = true
-		}
-	}
-	return len(coordinators)-len(excludeMachines(coordinators, healthy...)) > len(coordinators)/2+1 || len(isHealthyDomain) >= min(len(isDomain)-1, 2)
+		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) })
 }
 
 // drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.

@@ -92,8 +92,6 @@ func TestHealthyShardServesWithoutMostStorageNodes(t *testing.T) {
 	assert.NoError(t, violation)
 }
 
-// The condition of P8 holds, but hasWitnessQuorum excludes the case. A coordinator that restarts during the outage
-// of that zone would have to wait if its nodes were a write quorum; see journal/storage-witnesses.md.
 func TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone(t *testing.T) {
 	selected := newTopologyScenario()
 	selected.storageNodeCount, selected.hasZones = 4, true
@@ -111,7 +109,7 @@ func TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone(t *testing.T) {
 		})
 		task.Sleep(12 * time.Second) // Exceeds the timeout of the command.
 	})
-	knownissue.ExpectFailure(t, violation, "catalog stalls")
+	assert.NoError(t, violation)
 }
 
 // The condition of P8 holds, but "power loss with a dead node" passes this case only with acceptUnprovenDisks.

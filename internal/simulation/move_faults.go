@@ -119,12 +119,7 @@ func injectLostDestination(s *simulation, task *eventloop.Task) bool {
 		}
 	}
 	s.crashMachines(victims...)
-	defer func() { s.restartMachines(victims...) }()
-	for !hasWitnessQuorum(s, excludeMachines(s.machines, victims...)) {
-		waitDuringFault(s, task)
-		s.restartMachines(victims[0])
-		victims = victims[1:]
-	}
+	defer s.restartMachines(victims...)
 	s.waitUntil(task, "the source to finish a move whose destination is down", func() bool {
 		current := s.getState().FindMove(move.ID)
 		return current == nil || current.IsSourceFinished

@@ -1,15 +1,17 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func init() {
@@ -73,25 +75,28 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 	return true
 }
 
-// acceptUnprovenDisks is the operator of a cluster whose storage nodes cannot be witnesses. While the coordinator dead is
-// down, another one cannot tell the restart of its machine from a rollback. It must wait, and name the flag that ends the wait.
-func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead *machine) {
-	if !s.coordinatorsHaveStorage || !dead.HasRole(cluster.RoleCoordinator) || s.storageNodeCount > 1 && !s.changesShards {
+// acceptUnprovenDisks is the operator after a power loss from which the machines dead do not return. With an odd number of
+// coordinators, or two dead ones of six, the others cannot tell that from a rollback. They must wait, and one flag must end the wait of all.
+func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead ...*machine) {
+	coordinators := s.listReplicaMachines(s.getState().FindShard(domain.CatalogShard))
+	running := excludeMachines(coordinators, dead...)
+	if len(running) == len(coordinators) {
 		return
 	}
 	task.Sleep(drawStartGap(s))
-	for _, m := range excludeMachines(s.listReplicaMachines(s.getState().FindShard(domain.CatalogShard)), dead) {
-		if m.process.Host == nil || m.process.Host.GetDisk() != 0 || m.bootRecord.ReadSequence(m.verifiedDisk) != 0 {
+	for _, m := range running {
+		host := m.process.Host
+		getID := func() string { return cmp.Or(host.GetWitness().GetWait(), &witness.Wait{}).AcceptanceID }
+		s.pollUntil(task, recoveryTimeout, func() bool { return host.GetDisk() != 0 || getID() != "" })
+		if m.acceptedCopyID = getID(); m.acceptedCopyID == "" {
 			continue
 		}
-		host := m.process.Host
-		s.pollUntil(task, recoveryTimeout, func() bool { return host.GetDisk() != 0 || host.GetAcceptanceID() != "" })
-		if id := host.GetAcceptanceID(); id != "" {
-			s.result.Counts["accepted disks"]++
-			s.killProcess(m)
-			m.acceptedCopyID = id
-			s.restartMachines(m)
-			m.acceptedCopyID = ""
+		s.result.Counts["accepted disks"]++
+		s.killProcess(m)
+		s.restartMachines(m)
+		// In format 5, each waiting coordinator needs its own flag.
+		if m.acceptedCopyID = ""; m.process.Loop.IsVersionActive(codec.Version6) {
+			return
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // memoryHost is the disk of a storage node that runs no replica.
@@ -157,8 +158,8 @@ func (c *testCluster) startHost(node *testNode) *raftgroup.Host {
 			return node.client.NewMachine(group, db)
 		},
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return &engine.Options{} },
-		GetWitnesses: func() raftgroup.Witnesses {
-			witnesses := raftgroup.Witnesses{}
+		GetWitnesses: func() witness.Members {
+			witnesses := witness.Members{}
 			for _, member := range node.view.GetState().ListSequencerCandidates() {
 				witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
 			}

@@ -12,8 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
-// markFetchTimeout bounds waitForMarks. It affects only availability, since a witness without the marks counts toward no read quorum.
-const markFetchTimeout = 10 * time.Second
+// mergeGracePeriod is how long waitForMerges waits for all live witnesses. It affects only availability.
+const mergeGracePeriod = 10 * time.Second
 
 // reconfigurationKey identifies the task that brings a group to one set of voters.
 type reconfigurationKey struct {
@@ -60,8 +60,8 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		if !isReconfiguring(*shard) {
 			return
 		}
-		if key.hasWitnesses {
-			c.waitForMarks(task, c.View.GetState())
+		if key.hasWitnesses && !c.waitForMerges(task, c.View.GetState()) {
+			continue
 		}
 		for _, replica := range shard.Replicas {
 			if replica.IsLeaving {
@@ -71,34 +71,58 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 	}
 }
 
-// waitForMarks returns once the live witnesses of state have fetched their marks, for which they may need a leaving coordinator.
-func (c *replicaController) waitForMarks(task *eventloop.Task, state *cluster.State) {
-	isSource := func(replica cluster.Replica) bool { return replica.IsLeaving && c.nodes.isLive(replica.ID.GetNode()) }
-	isFetching := func(node domain.NodeID) bool {
+// waitForMerges reports whether a majority of the witnesses of state has merged their LSNs under that list. Until then,
+// they may need a leaving coordinator, and a further change could leave an LSN with too few holders; see package witness.
+func (c *replicaController) waitForMerges(task *eventloop.Task, state *cluster.State) bool {
+	witnesses := state.ListWitnessCoordinators()
+	needsMerge := func(node domain.NodeID) bool {
 		contact := c.Catalog.GetContact(node)
-		return c.nodes.isLive(node) && (contact.Report.LacksMarks || contact.CatalogVersion < state.Version)
+		return contact.Report.LacksMarks || contact.CatalogVersion < state.Version
 	}
-	for deadline := c.loop.GetTime() + markFetchTimeout; c.loop.GetTime() < deadline; task.Sleep(retryInterval) {
-		if !slices.ContainsFunc(state.FindShard(domain.CatalogShard).Replicas, isSource) || !slices.ContainsFunc(state.ListWitnessCoordinators(), isFetching) {
-			return
+	for deadline := c.loop.GetTime() + mergeGracePeriod; ; task.Sleep(retryInterval) {
+		isAnyMerging := slices.ContainsFunc(witnesses, func(node domain.NodeID) bool { return c.nodes.isLive(node) && needsMerge(node) })
+		if !isAnyMerging || c.loop.GetTime() >= deadline {
+			return len(slices.DeleteFunc(slices.Clone(witnesses), needsMerge)) > len(witnesses)/2
 		}
 	}
 }
 
-// updateWitnesses makes a new coordinator a witness once it votes, and keeps a leaving one until then. It reports
-// whether the catalog has that result.
+// updateWitnesses makes a new coordinator a witness once it votes, and keeps a leaving one until then. Each call adds,
+// removes or replaces at most one node. It reports whether the catalog has the final result.
 func (c *replicaController) updateWitnesses(task *eventloop.Task, state *cluster.State, members []wire.ReplicaStatus) bool {
 	group, currentNodes := state.FindShard(domain.CatalogShard), state.ListWitnessCoordinators()
 	isVoter := func(id domain.ReplicaID) bool {
 		return slices.ContainsFunc(members, func(member wire.ReplicaStatus) bool { return member.ID == id && member.IsVoter })
 	}
-	next := slices.DeleteFunc(group.ListVoters(), func(id domain.ReplicaID) bool { return !isVoter(id) && !slices.Contains(currentNodes, id.GetNode()) })
+	target := slices.DeleteFunc(group.ListVoters(), func(id domain.ReplicaID) bool { return !isVoter(id) && !slices.Contains(currentNodes, id.GetNode()) })
 	for _, replica := range group.Replicas {
-		isNodeListed := slices.ContainsFunc(next, func(id domain.ReplicaID) bool { return id.GetNode() == replica.ID.GetNode() })
-		if len(next) < len(group.ListVoters()) && isVoter(replica.ID) && !isNodeListed {
-			next = append(next, replica.ID)
+		if len(target) < len(group.ListVoters()) && isVoter(replica.ID) && !containsNode(target, replica.ID.GetNode()) {
+			target = append(target, replica.ID)
 		}
 	}
+	var next, added, removed []domain.ReplicaID
+	for _, replica := range group.Replicas {
+		switch node, isTarget := replica.ID.GetNode(), slices.Contains(target, replica.ID); {
+		case isTarget && slices.Contains(currentNodes, node):
+			next = append(next, replica.ID)
+		case isTarget:
+			added = append(added, replica.ID)
+		case !slices.Contains(currentNodes, node) || containsNode(target, node) || containsNode(removed, node):
+		case c.nodes.isLive(node):
+			removed = append(removed, replica.ID)
+		default:
+			removed = slices.Insert(removed, 0, replica.ID)
+		}
+	}
+	if len(added)+len(removed) > 0 && !c.waitForMerges(task, state) {
+		return false
+	}
+	next = slices.Concat(next, added[:min(len(added), 1)], removed[min(len(removed), 1):])
 	isOutdated := func(replica cluster.Replica) bool { return replica.IsWitness != slices.Contains(next, replica.ID) }
-	return !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalog.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
+	isStored := !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalog.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
+	return isStored && len(added) <= 1 && len(removed) <= 1
+}
+
+func containsNode(replicas []domain.ReplicaID, node domain.NodeID) bool {
+	return slices.ContainsFunc(replicas, func(id domain.ReplicaID) bool { return id.GetNode() == node })
 }

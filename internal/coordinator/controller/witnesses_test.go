@@ -14,6 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+const witnessQueryKind = 42
+
 // startClusterWithSpareCoordinator also returns the catalog's followers.
 func startClusterWithSpareCoordinator(t *testing.T) (c *testCluster, spare domain.NodeID, followers []domain.NodeID) {
 	c = startCluster(t, 1, 3)
@@ -50,10 +52,10 @@ func TestSuccessorBecomesAWitnessWhileAnotherCoordinatorIsDown(t *testing.T) {
 }
 
 func TestStatusNamesTheWitnessesThatTheCatalogAwaits(t *testing.T) {
-	c, spare, followers := startClusterWithSpareCoordinator(t)
-	absent := []domain.NodeID{followers[0], firstStorageID, firstStorageID + 1}
-	for _, id := range append(absent, spare) {
-		c.stopNode(id)
+	c, _, absent := startClusterWithSpareCoordinator(t)
+	c.stopNode(absent[0])
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		return to != absent[1] || message.GetKind() != witnessQueryKind
 	}
 	c.RunFor(40 * time.Second)
 	require.Contains(t, fmt.Sprint(c.getStatus().Problems), fmt.Sprint("witnesses ", absent))
@@ -62,7 +64,6 @@ func TestStatusNamesTheWitnessesThatTheCatalogAwaits(t *testing.T) {
 func TestPredecessorStaysUntilItsSuccessorHasTheMarks(t *testing.T) {
 	c, spare, followers := startClusterWithSpareCoordinator(t)
 	c.stopNode(followers[0])
-	const witnessQueryKind = 42
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		return from != spare || to != followers[1] || message.GetKind() != witnessQueryKind
 	}

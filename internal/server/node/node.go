@@ -133,7 +133,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.Host != nil { // A node that has lost the coordinator role may lead the catalog until its replica has moved.
 		settings := options.Controller
 		settings.View, settings.Catalog, settings.Shards, settings.Sequencer = n.View, n.Catalog, n.Shards, n.Sequencer
-		settings.ListAbsentWitnesses = n.Host.ListAbsentWitnesses
+		settings.ListAbsentWitnesses = n.Host.GetWitness().Attester.ListAbsentWitnesses
 		n.controller = controller.Start(loop, settings)
 	}
 	if n.self.HasRole(cluster.RoleGateway) {
@@ -190,7 +190,7 @@ func (n *Node) createReport() catalog.Report {
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.UsableBytes = n.Host.GetDiskUsage().GetSpareBytes(), n.Host.GetDiskUsage().GetUsableBytes()
-		report.Latencies, report.LacksMarks = n.meter.GetSample(), n.Host.LacksMarks()
+		report.Latencies, report.LacksMarks = n.meter.GetSample(), n.Host.GetWitness().NeedsMerge()
 		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
 		report.RemovedShardDirectories = n.Host.ListRemovedShardDirectories()
 	}
@@ -207,6 +207,9 @@ func (n *Node) createReport() catalog.Report {
 func (n *Node) CheckMembership() error {
 	switch {
 	case n.Host != nil && n.Host.GetDisk() == 0:
+		if wait := n.Host.GetWitness().GetWait(); wait != nil {
+			return fmt.Errorf("the disk is being opened or checked against other nodes: %w", wait)
+		}
 		return errors.New("the disk is being opened or checked against other nodes")
 	case n.View.GetState().Version == 0:
 		return errors.New("no coordinator has supplied the catalog")

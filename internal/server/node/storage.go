@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const defaultCacheBytes = 1 << 20
@@ -78,10 +79,10 @@ func (n *Node) newPebbleOptions(domain.ShardID) *engine.Options {
 }
 
 // newWitnessCache returns a function that returns the witnesses of the current view. Each commit may call it.
-func (n *Node) newWitnessCache() func() raftgroup.Witnesses {
+func (n *Node) newWitnessCache() func() witness.Members {
 	var state *cluster.State
-	var witnesses raftgroup.Witnesses
-	return func() raftgroup.Witnesses {
+	var witnesses witness.Members
+	return func() witness.Members {
 		if state != n.View.GetState() {
 			state, witnesses = n.View.GetState(), n.getWitnesses()
 		}
@@ -91,41 +92,37 @@ func (n *Node) newWitnessCache() func() raftgroup.Witnesses {
 
 // getWitnesses takes the witnesses from the catalog, since a cluster file may be partial or out of
 // date. Only a coordinator falls back on that file: it may have to found the cluster.
-func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
+func (n *Node) getWitnesses() (witnesses witness.Members) {
 	state := n.View.GetState()
-	nodes := state.Nodes
-	if len(state.Routing) == 0 {
-		nodes = n.options.Nodes
+	witnesses.CatalogVersion, witnesses.Coordinators = state.Version, state.ListWitnessCoordinators()
+	if state.Version == 0 {
+		witnesses.IsIncomplete = !n.self.HasRole(cluster.RoleCoordinator)
+		for _, node := range n.options.Nodes {
+			if node.HasRole(cluster.RoleCoordinator) {
+				witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
+			}
+		}
+		slices.Sort(witnesses.Coordinators)
 	}
-	witnesses.CatalogVersion, witnesses.RegisteredNodes = state.Version, state.Nodes
-	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
-	witnesses.Coordinators = state.ListWitnessCoordinators()
 	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
 		for _, member := range catalog.Replicas {
-			switch id := member.ID.GetNode(); {
-			case slices.Contains(witnesses.Coordinators, id):
-			case !member.IsLeaving:
-				witnesses.JoiningCoordinators = append(witnesses.JoiningCoordinators, id)
-			case !slices.Contains(witnesses.LeavingCoordinators, id):
+			if id := member.ID.GetNode(); member.IsLeaving && !slices.Contains(witnesses.Coordinators, id) {
 				witnesses.LeavingCoordinators = append(witnesses.LeavingCoordinators, id)
 			}
 		}
 	}
-	for _, node := range nodes {
-		if state.Version == 0 && node.HasRole(cluster.RoleCoordinator) {
-			witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
-		} else if node.HasRole(cluster.RoleStorage) && !slices.Contains(witnesses.Coordinators, node.ID) && !isDrained(state, node) {
-			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
-		}
-	}
-	witnesses.ZonesByNode = getRedundantZones(nodes)
 	if slices.Equal(witnesses.Coordinators, []domain.NodeID{n.self.ID}) {
+		for _, node := range state.Nodes {
+			if node.HasRole(cluster.RoleStorage) && node.ID != n.self.ID && !isDrained(state, node) {
+				witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
+			}
+		}
 		witnesses.UnlistedNodes = n.listUnlistedNodes(state, witnesses.StorageNodes)
 	}
 	return witnesses
 }
 
-// listUnlistedNodes returns the other configured nodes with a disk, without storageNodes. A node that state has drained or removed
+// listUnlistedNodes returns the other configured nodes with a disk, without the storageNodes that are no coordinators. A node that state has drained or removed
 // may have joined again since, so it is omitted only if storageNodes can report the later writes.
 func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.NodeID) (unlisted []domain.NodeID) {
 	for _, node := range n.options.Nodes {
@@ -133,8 +130,8 @@ func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.Nod
 		if registered := state.FindNode(node.ID); registered != nil {
 			isRetired = isDrained(state, *registered)
 		}
-		hasDisk := node.HasRole(cluster.RoleCoordinator) || node.HasRole(cluster.RoleStorage)
-		if hasDisk && (!isRetired || len(storageNodes) == 0) && node.ID != n.self.ID && !slices.Contains(storageNodes, node.ID) {
+		isUnlisted := node.HasRole(cluster.RoleCoordinator) || node.HasRole(cluster.RoleStorage) && !slices.Contains(storageNodes, node.ID)
+		if isUnlisted && (!isRetired || len(storageNodes) == 0) && node.ID != n.self.ID {
 			unlisted = append(unlisted, node.ID)
 		}
 	}
@@ -144,18 +141,4 @@ func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.Nod
 // isDrained reports whether the operator may have stopped node for good.
 func isDrained(state *cluster.State, node cluster.Node) bool {
 	return node.IsDraining && !slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.HasReplicaOn(node.ID) })
-}
-
-// getRedundantZones returns the zone of each node that has one, or nil if the zones are too few to survive the loss of one.
-func getRedundantZones(nodes []cluster.Node) map[domain.NodeID]string {
-	zonesByNode, isZone := map[domain.NodeID]string{}, map[string]bool{}
-	for _, node := range nodes {
-		if node.Zone != "" {
-			zonesByNode[node.ID], isZone[node.Zone] = node.Zone, true
-		}
-	}
-	if len(isZone) < cluster.MinRedundantCount {
-		return nil
-	}
-	return zonesByNode
 }

@@ -10,12 +10,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-func TestDrainedStorageNodeIsNoWitness(t *testing.T) {
-	roles, n := []cluster.Role{cluster.RoleStorage}, &Node{View: cluster.NewView()}
+func TestSoleCoordinatorAsksNoDrainedStorageNode(t *testing.T) {
+	roles, n := []cluster.Role{cluster.RoleStorage}, &Node{View: cluster.NewView(), self: cluster.Node{ID: 4}}
 	n.View.Publish(&cluster.State{
 		Version: 1, Routing: keyspace.Table{{Shard: 1}},
-		Nodes:  []cluster.Node{{ID: 1, Roles: roles}, {ID: 2, Roles: roles, IsDraining: true}, {ID: 3, Roles: roles, IsDraining: true}},
-		Shards: []cluster.Shard{{ID: 1, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 2)}}}},
+		Nodes: []cluster.Node{{ID: 1, Roles: roles}, {ID: 2, Roles: roles, IsDraining: true}, {ID: 3, Roles: roles, IsDraining: true}},
+		Shards: []cluster.Shard{
+			{ID: domain.CatalogShard, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 4)}}},
+			{ID: 1, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 2)}}},
+		},
 	})
 	require.Equal(t, []domain.NodeID{1, 2}, n.getWitnesses().StorageNodes)
 }

@@ -1,0 +1,65 @@
+package witness
+
+import (
+	"math"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// The fields in this file are those with which v0.5.0 makes storage nodes witnesses. This program ignores them
+// in the messages that it receives. Delete them once no node of v0.5.0 can be a peer.
+
+// legacyOwnerFields makes a leader of v0.5.0 count a coordinator for its own disk without storage nodes, whatever overrides it knows.
+var legacyOwnerFields = legacyReplyFields{StorageLists: []legacyList{{}}, AdoptedEpoch: math.MaxUint64}
+
+type legacyQueryFields struct {
+	// IsNewWitness makes a leaving coordinator of v0.5.0 answer as a witness.
+	IsNewWitness bool
+	legacyLists
+}
+
+type legacyReplyFields struct {
+	StorageLists []legacyList
+	AdoptedEpoch uint64
+	legacyLists
+}
+
+type legacyLists struct {
+	Overrides  []legacyOverride
+	OwnerLists []legacyOwnerList
+}
+
+func (m *legacyLists) codeLists(c *codec.Codec) {
+	codec.CodeList(c, &m.Overrides, (*legacyOverride).code)
+	codec.CodeList(c, &m.OwnerLists, (*legacyOwnerList).code)
+}
+
+type legacyList struct{ Domains [][]domain.NodeID }
+
+func (m *legacyList) code(c *codec.Codec) { codec.CodeList(c, &m.Domains, codeNodes) }
+
+type legacyOverride struct {
+	Disk, Epoch uint64
+	List        legacyList
+	IsFinal     bool
+}
+
+func (m *legacyOverride) code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Disk)
+	codec.CodeInt(c, &m.Epoch)
+	m.List.code(c)
+	c.CodeBool(&m.IsFinal)
+}
+
+type legacyOwnerList struct {
+	Disk, Sequence, Version uint64
+	List                    legacyList
+}
+
+func (m *legacyOwnerList) code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Disk)
+	codec.CodeInt(c, &m.Sequence)
+	codec.CodeInt(c, &m.Version)
+	m.List.code(c)
+}
