@@ -1,4 +1,4 @@
-# A cluster on six machines in three zones. docs/configuration.md describes every field.
+# A cluster on six machines in three zones, with two coordinators in each. docs/configuration.md describes every field.
 version: 1
 name: production
 shards: 4
@@ -24,19 +24,19 @@ nodes:
     peer_address: 192.0.2.3:2380
     metrics_address: 127.0.0.1:2381
   - id: 4
-    roles: [storage, gateway]
+    roles: [coordinator, storage, gateway]
     zone: zone-a
     peer_address: 192.0.2.4:2380
     client_address: 192.0.2.4:2379
     metrics_address: 127.0.0.1:2381
   - id: 5
-    roles: [storage, gateway]
+    roles: [coordinator, storage, gateway]
     zone: zone-b
     peer_address: 192.0.2.5:2380
     client_address: 192.0.2.5:2379
     metrics_address: 127.0.0.1:2381
   - id: 6
-    roles: [storage, gateway]
+    roles: [coordinator, storage, gateway]
     zone: zone-c
     peer_address: 192.0.2.6:2380
     client_address: 192.0.2.6:2379

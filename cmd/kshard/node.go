@@ -75,7 +75,7 @@ without a restart. On SIGTERM the node drains its clients and transfers its lead
 	flags.Var((*byteSizeFlag)(&options.CacheSize), "cache-size", "read caches of a storage node (default: from --memory-limit)")
 	flags.Var((*byteSizeFlag)(&options.MaxRequestBytes), "max-request-bytes", "size limit of a client's request to this gateway, from 64KiB to 2MiB")
 	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(codec.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
-	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a copied data directory; start from it although absent nodes may have newer writes")
+	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a waiting disk; start from it although absent nodes may have newer writes; first destroy the original of a copy or clone")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")
 	flags.DurationVar(&options.SlowRequestThreshold, "slow-request-threshold", 500*time.Millisecond, "duration from which a gateway logs a request; 0 logs none")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

@@ -82,6 +82,8 @@ func drawScenario(seed uint64) scenario {
 	switch random.IntN(8) {
 	case 0:
 		drawn.coordinatorCount = 5
+	case 6:
+		drawn.coordinatorCount = 6
 	case 1:
 		drawn.storageNodeCount, drawn.replicaCount, drawn.shardCount = 6, 5, 2
 	case 2:

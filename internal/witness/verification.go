@@ -139,10 +139,8 @@ func (s *Service) mergeLSN(lsn DurableLSN) {
 }
 
 func (s *Service) mergeReply(response *reply) {
-	isSkipped := s.state == StateWiped && failpoint.IsEnabled("wiped-witness-counts-without-marks") ||
-		s.state != StateWiped && failpoint.IsEnabled("witness-is-verified-without-a-merge")
 	for _, lsn := range response.LSNs {
-		if lsn.Disk != s.own.Disk && (!isSkipped || lsn.Disk > firstIncarnationDisk) {
+		if lsn.Disk != s.own.Disk && (!failpoint.IsEnabled("merge-ignores-lsns") || lsn.Disk > firstIncarnationDisk) {
 			s.mergeLSN(lsn)
 		}
 	}

@@ -86,6 +86,9 @@ func (s *Shard) HasReplicaOn(node domain.NodeID) bool {
 // MinRedundantCount is the lowest number of voters, or of zones, of which a majority survives any one.
 const MinRedundantCount = 3
 
+// ZonedCoordinatorCount is two coordinators in each of three zones. Unlike five, they need no operator if a machine restarts beside a lost zone.
+const ZonedCoordinatorCount = 6
+
 // ListGeneralShards returns the data shards that are not draining and that none of rules reserves.
 func (s *State) ListGeneralShards(rules []PlacementRule) (shards []domain.ShardID) {
 	for _, shard := range s.Shards {

@@ -148,14 +148,14 @@ func (c *replicaController) planRedirection(state *cluster.State, shard cluster.
 }
 
 // isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
-// an even number of voters, which tolerates no more failures than the odd number below it.
+// an even number of voters that tolerates no more failures than the odd number below it.
 func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) bool {
 	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
 	if !canShrink(d.shard) || isReconfiguring(d.shard) {
 		return false
 	}
 	if !node.IsDraining {
-		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0
+		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0 && len(voters) != cluster.ZonedCoordinatorCount
 	}
 	return c.nodes.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
 		status := c.groups.observeShard(d.shard.ID).findReplica(voter)

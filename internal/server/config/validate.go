@@ -77,7 +77,7 @@ func (f *File) validateZones() error {
 
 func (f *File) validateRoleCounts() error {
 	if count := len(f.ListNodeIDs(cluster.RoleCoordinator)); count < 1 || count > cluster.MaxSequencerMembers {
-		return fmt.Errorf("%d nodes have the role coordinator; use 3 or 5 (the range is 1 to %d)", count, cluster.MaxSequencerMembers)
+		return fmt.Errorf("%d nodes have the role coordinator; use 6 in three zones, or else 3 or 5 (the range is 1 to %d)", count, cluster.MaxSequencerMembers)
 	}
 	if count := len(f.ListNodeIDs(cluster.RoleStorage)); count < f.ReplicaCount {
 		return fmt.Errorf("%d nodes have the role storage, but replicas is %d; add storage nodes or lower replicas", count, f.ReplicaCount)

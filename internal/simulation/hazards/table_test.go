@@ -20,7 +20,7 @@ var hazards = []hazard{
 	{name: "copy-ignores-absent-voters", fault: "copied directory", prerequisite: "commit-without-attestation"},
 	{name: "copy-votes-for-a-shorter-log", fault: "copied directory", prerequisite: "commit-without-attestation"},
 	{name: "restart-ends-suspicion", fault: "copied directory", prerequisite: "commit-without-attestation"},
-	{name: "wiped-witness-counts-without-marks", fault: "old disk with a wiped witness"},
+	{name: "merge-ignores-lsns", fault: "old disk with a wiped witness"},
 
 	// Damaged disks and messages.
 	{name: "damage-costs-the-disk", fault: "latent damage and a lost disk"},
@@ -70,6 +70,7 @@ var hazards = []hazard{
 	{name: "crash-looping-node-receives-replicas", test: "TestCrashLoopsBesideSpareNodes"},
 	{name: "witness-check-times-out", fault: "old disk with absent witnesses"},
 	{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses"},
+	{name: "unverified-witness-confirms-a-disk", fault: "rollback of a zone"},
 
 	// Moves and expiry.
 	{name: "stale-unfence"},
