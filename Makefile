@@ -11,14 +11,22 @@ SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,coordinator/catal
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
+.PHONY: build build-store build-apiserver demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
+
+build: build-store build-apiserver
 
 # Builds bin/kshard and bin/kshard-bench.
-build:
+build-store:
 	go build -o bin/ ./cmd/kshard ./cmd/kshard-bench
 
+# Builds bin/kshard-apiserver, which takes minutes the first time. Kubernetes gets its version from the linker.
+KUBERNETES_VERSION = $(shell awk '$$1 == "k8s.io/kubernetes" { print $$2 }' apiserver/go.mod)
+VERSION_VARIABLES = gitVersion=$(KUBERNETES_VERSION) gitMajor=1 gitMinor=$(word 2,$(subst ., ,$(KUBERNETES_VERSION))) gitCommit=
+build-apiserver:
+	CGO_ENABLED=0 go -C apiserver build -o ../bin/ -ldflags '-s -w $(addprefix -X k8s.io/component-base/version.,$(VERSION_VARIABLES))' ./cmd/kshard-apiserver
+
 # Runs a checked load on a temporary cluster, through a move and the death of a leader.
-demo: build
+demo: build-store
 	bash scripts/demo.sh
 
 # Runs the unit, conformance and operations tests, which need only Go.
@@ -28,6 +36,7 @@ test:
 	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
 	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
 	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation
+	go -C apiserver test -race $(TEST_FLAGS) ./internal/... ./shim
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
@@ -58,12 +67,13 @@ e2e-migration:
 e2e-others:
 	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults ./isolation ./migration $(GO_ONLY_PACKAGES))")
 
-# Checks both modules, the scripts and the alert rules. Needs `make tools`.
+# Checks the modules, the scripts and the alert rules. Needs `make tools`.
 lint:
 	go vet ./...
 	go -C test vet ./...
 	golangci-lint run ./...
 	cd test && golangci-lint run ./...
+	cd apiserver && CGO_ENABLED=0 golangci-lint run ./...
 	cd experiments/log-engine && golangci-lint run ./...
 	git grep -lz '^#!.*bash' -- ':!*.md' ':!*.go' | xargs -0 shellcheck
 	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .

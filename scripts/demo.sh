@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a cluster of 8 shards in a temporary directory, splits pods over all of them, applies
 # kube-apiserver's requests, kills a shard leader and moves the events midway, and checks every answer.
-# Usage: scripts/demo.sh [HOST:PORT]. Needs `make build`.
+# Usage: scripts/demo.sh [HOST:PORT]. Needs `make build-store`.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 

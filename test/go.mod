@@ -4,8 +4,11 @@ go 1.26.8
 
 replace github.com/rovana-cloud/kshard => ../
 
+replace github.com/rovana-cloud/kshard/apiserver => ../apiserver
+
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
+	github.com/rovana-cloud/kshard/apiserver v0.0.0-00010101000000-000000000000
 	github.com/stretchr/testify v1.12.1
 	go.etcd.io/etcd/api/v3 v3.7.4
 	go.etcd.io/etcd/client/v3 v3.7.4
@@ -51,6 +54,7 @@ require (
 	go.etcd.io/etcd/etcdutl/v3 v3.7.4 // indirect
 	golang.org/x/exp v0.0.0-20260410095643-746e56fc9e2f // indirect
 	golang.org/x/image v0.30.0 // indirect
+	sigs.k8s.io/apiserver-network-proxy/konnectivity-client v0.36.0 // indirect
 )
 
 require (

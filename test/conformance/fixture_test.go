@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"k8s.io/apimachinery/pkg/api/apitesting"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/fields"
+	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
@@ -25,6 +27,7 @@ import (
 	storagetesting "k8s.io/apiserver/pkg/storage/testing"
 	"k8s.io/utils/clock"
 
+	"github.com/rovana-cloud/kshard/apiserver/shim"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -42,6 +45,7 @@ var podResource = schema.GroupResource{Resource: "pods"}
 // functions take.
 type fixture struct {
 	storage.Interface
+	hasShim           bool
 	keyPrefix         string
 	client            *kubernetes.Client
 	readRecorder      *storagetesting.KVRecorder
@@ -90,6 +94,23 @@ func newFixture(t *testing.T, endpoints []string, keyPrefix string, dialOptions 
 		assert.True(t, etcdfeature.DefaultFeatureSupportChecker.Supports(storage.RangeStream), "the storage layer fell back from RangeStream to Range")
 	})
 	return f
+}
+
+// installShim decorates the storage layer as kshard-apiserver does.
+func (f *fixture) installShim(t *testing.T) {
+	f.hasShim = true
+	f.Interface = shim.NewStore(t.Context(), f.Interface, shim.Config{
+		Client: f.client.Client, KeyPrefix: f.keyPrefix, ResourcePrefix: "/pods/",
+		ObjectType: shim.ObjectType{
+			Resource: podResource, Transformer: f.transformer, Codec: f.codec,
+			NewObject: func() runtime.Object { return &example.Pod{} }, GetAttributes: getPodAttributes,
+		},
+	})
+}
+
+func getPodAttributes(object runtime.Object) (labels.Set, fields.Set, error) {
+	pod := object.(*example.Pod)
+	return pod.Labels, fields.Set{"metadata.name": pod.Name, "metadata.namespace": pod.Namespace, "spec.nodeName": pod.Spec.NodeName}, nil
 }
 
 // UpdatePrefixTransformer implements storagetesting.InterfaceWithPrefixTransformer.

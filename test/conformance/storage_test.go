@@ -15,24 +15,23 @@ import (
 	utilfeature "k8s.io/apiserver/pkg/util/feature"
 )
 
-// The tests in this file run every function of k8s.io/apiserver/pkg/storage/testing except
-// RunTestOptionalWatchBookmarksWithCorrectResourceVersion, which applies only to the watch cache.
+// The tests in this file run every function of k8s.io/apiserver/pkg/storage/testing.
 
 // TestStorage runs the functions that need no special cluster.
 func TestStorage(t *testing.T) {
-	startSuite(t, defaultKeyPrefix).runCases(t, slices.Concat(objectCases, watchCases, varyRangeStream(rangeCases))...)
+	runSuites(t, defaultKeyPrefix, slices.Concat(objectCases, watchCases, varyRangeStream(rangeCases)))
 }
 
 // TestStorageCorruptObjects runs the functions that expect unprefixed keys in error messages.
 func TestStorageCorruptObjects(t *testing.T) {
-	startSuite(t, emptyKeyPrefix).runCases(t, corruptObjectCases...)
+	runSuites(t, emptyKeyPrefix, corruptObjectCases)
 }
 
 // TestStorageWatchSemantics starts a cluster for each case, because each watches from revision 1
 // and expects no history but its own.
 func TestStorageWatchSemantics(t *testing.T) {
 	for _, testCase := range varyRangeStream(watchSemanticsCases) {
-		t.Run("NewCluster", func(t *testing.T) { startSuite(t, defaultKeyPrefix).runCases(t, testCase) })
+		t.Run("NewCluster", func(t *testing.T) { runSuites(t, defaultKeyPrefix, []storageCase{testCase}) })
 	}
 }
 
@@ -40,7 +39,7 @@ func TestStorageWatchSemantics(t *testing.T) {
 func TestStorageCompaction(t *testing.T) {
 	for name, keyPrefix := range map[string]string{"DefaultKeyPrefix": defaultKeyPrefix, "EmptyKeyPrefix": emptyKeyPrefix} {
 		t.Run(name, func(t *testing.T) {
-			startSuite(t, keyPrefix, "--min-retention=0").runCases(t, varyRangeStream(compactionCases)...)
+			runSuites(t, keyPrefix, varyRangeStream(compactionCases), "--min-retention=0")
 		})
 	}
 }
@@ -146,7 +145,10 @@ var watchCases = []storageCase{
 		storagetesting.RunOptionalTestProgressNotify(ctx, t, f, f.increaseRevision)
 	}},
 	{name: "WatchDispatchBookmarkEvents", run: func(ctx context.Context, t *testing.T, f *fixture) {
-		storagetesting.RunTestWatchDispatchBookmarkEvents(ctx, t, f, false)
+		storagetesting.RunTestWatchDispatchBookmarkEvents(ctx, t, f, f.hasShim)
+		if f.hasShim { // Upstream's etcd3 store sends no periodic bookmarks.
+			storagetesting.RunTestOptionalWatchBookmarksWithCorrectResourceVersion(ctx, t, f)
+		}
 	}},
 }
 

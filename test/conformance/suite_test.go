@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -54,6 +55,13 @@ type suite struct {
 	writtenKeys map[string]bool
 }
 
+// runSuites runs cases on upstream's storage layer and on that of kshard-apiserver, each with a new store.
+func runSuites(t *testing.T, keyPrefix string, cases []storageCase, flags ...string) {
+	for _, hasShim := range []bool{false, true} {
+		t.Run(fmt.Sprintf("Shim=%t", hasShim), func(t *testing.T) { startSuite(t, keyPrefix, flags...).runCases(t, hasShim, cases) })
+	}
+}
+
 func startSuite(t *testing.T, keyPrefix string, flags ...string) *suite {
 	store := harness.StartStore(t, harness.ClusterOptions{
 		ShardCount:   len(splitNamespaces) + 1,
@@ -67,7 +75,7 @@ func startSuite(t *testing.T, keyPrefix string, flags ...string) *suite {
 }
 
 // runCases runs each case on a store without pods, and then asserts that their keys spanned shards.
-func (s *suite) runCases(t *testing.T, cases ...storageCase) {
+func (s *suite) runCases(t *testing.T, hasShim bool, cases []storageCase) {
 	runCount := 0
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -80,7 +88,11 @@ func (s *suite) runCases(t *testing.T, cases ...storageCase) {
 			if testCase.usesOrdinals {
 				dialOptions = append(dialOptions, newOrdinalAdaptor(t, s.getCurrentRevision(t)).getDialOptions()...)
 			}
-			testCase.run(harness.NewContext(t), t, newFixture(t, s.store.Endpoints, s.keyPrefix, dialOptions))
+			f := newFixture(t, s.store.Endpoints, s.keyPrefix, dialOptions)
+			if hasShim {
+				f.installShim(t)
+			}
+			testCase.run(harness.NewContext(t), t, f)
 		})
 	}
 	if s.store.Cluster != nil && runCount == len(cases) { // -run may select cases with one key.

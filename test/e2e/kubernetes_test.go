@@ -28,11 +28,15 @@ type deployment struct {
 
 func TestKubernetes(t *testing.T) {
 	t.Parallel()
-	kube.RunOnEachVersion(t, testKubernetes)
+	kube.RunOnEachVersion(t, func(t *testing.T, version kube.Version) { testKubernetes(t, version, false, true) })
+	t.Run(string(kube.KshardAPIServer), func(t *testing.T) {
+		t.Parallel()
+		testKubernetes(t, kube.KshardAPIServer, false)
+	})
 }
 
-func testKubernetes(t *testing.T, version kube.Version) {
-	for _, hasWatchCache := range []bool{false, true} {
+func testKubernetes(t *testing.T, version kube.Version, watchCacheSettings ...bool) {
+	for _, hasWatchCache := range watchCacheSettings {
 		t.Run(fmt.Sprintf("WatchCache=%t", hasWatchCache), func(t *testing.T) {
 			t.Parallel()
 			d := startDeployment(t, version, hasWatchCache)

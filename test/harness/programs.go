@@ -49,10 +49,22 @@ func BuildKshard(t testing.TB) string {
 // BuildCommand builds cmd/<name> into bin/<name> once per test process and returns that path.
 func BuildCommand(t testing.TB, name string) string {
 	t.Helper()
-	root := GetRepositoryRoot(t)
+	return buildProgram(t, "cmd/"+name, "go", "build", "-o", "bin/"+name, "./cmd/"+name)
+}
+
+// BuildAPIServer builds bin/kshard-apiserver once per test process and returns its path.
+func BuildAPIServer(t testing.TB) string {
+	t.Helper()
+	return buildProgram(t, "apiserver/cmd/kshard-apiserver", "make", "build-apiserver")
+}
+
+// buildProgram runs builder in the repository's root, and returns the path in bin/ of the program in sourceDirectory.
+func buildProgram(t testing.TB, sourceDirectory, builder string, arguments ...string) string {
+	t.Helper()
+	root, name := GetRepositoryRoot(t), filepath.Base(sourceDirectory)
 	return buildOnce(t, name, func() (string, error) {
 		// The lock keeps parallel test packages from writing the same output file.
-		lockFile, err := os.Open(filepath.Join(root, "cmd", name))
+		lockFile, err := os.Open(filepath.Join(root, sourceDirectory))
 		if err != nil {
 			return "", err
 		}
@@ -60,9 +72,8 @@ func BuildCommand(t testing.TB, name string) string {
 		if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX); err != nil {
 			return "", fmt.Errorf("lock %s: %w", lockFile.Name(), err)
 		}
-		path := filepath.Join(root, "bin", name)
-		_, err = RunCommand(context.Background(), "go", "-C", root, "build", "-o", path, "./cmd/"+name)
-		return path, err
+		_, err = RunCommand(context.Background(), builder, append([]string{"-C", root}, arguments...)...)
+		return filepath.Join(root, "bin", name), err
 	})
 }
 

@@ -51,7 +51,7 @@ func (c *ControlPlane) StartAPIServer(t testing.TB, flags ...string) *APIServer 
 		controlPlane:  c,
 		directory:     t.TempDir(),
 		command: slices.Concat([]string{
-			harness.FindProgram(t, c.Version.getProgramName()),
+			c.Version.FindProgram(t),
 			c.formatStoreFlag(c.storeEndpoints),
 			"--watch-cache=false",
 			"--bind-address=127.0.0.1",

@@ -1,4 +1,4 @@
-// Package kube runs an unmodified Kubernetes control plane on loopback for tests. It is separate
+// Package kube runs a Kubernetes control plane on loopback for tests. It is separate
 // from package harness so that tests of the etcd API do not compile client-go.
 package kube
 
@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/util/cert"
 	"k8s.io/client-go/util/keyutil"
+
+	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 // The users that the API servers authenticate. Both are in the group system:masters.
@@ -21,7 +23,7 @@ const (
 	ControllerManagerUser = "controller-manager"
 )
 
-// Version is a minor version of kube-apiserver.
+// Version is a minor version of kube-apiserver, or KshardAPIServer.
 type Version string
 
 // The versions that scripts/install-tools.sh installs. NewestVersion lists with RangeStream.
@@ -30,11 +32,20 @@ const (
 	NewestVersion Version = "1.37"
 )
 
-func (v Version) getProgramName() string {
-	if v == OldestVersion {
-		return "kube-apiserver"
+// KshardAPIServer is this repository's build of NewestVersion.
+const KshardAPIServer Version = "kshard-apiserver"
+
+// FindProgram returns the path of the API server.
+func (v Version) FindProgram(t testing.TB) string {
+	t.Helper()
+	switch v {
+	case KshardAPIServer:
+		return harness.BuildAPIServer(t)
+	case OldestVersion:
+		return harness.FindProgram(t, "kube-apiserver")
+	default:
+		return harness.FindProgram(t, "kube-apiserver-"+string(v))
 	}
-	return "kube-apiserver-" + string(v)
 }
 
 // RunOnEachVersion runs test as a parallel subtest for each version.

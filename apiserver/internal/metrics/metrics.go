@@ -1,0 +1,31 @@
+// Package metrics declares the metrics that kshard-apiserver adds to those of kube-apiserver.
+package metrics
+
+import (
+	"k8s.io/component-base/metrics"
+	"k8s.io/component-base/metrics/legacyregistry"
+)
+
+const namespace = "kshard_apiserver"
+
+// docs/kshard-apiserver.md lists these metrics.
+var (
+	Watchers       = registerGauge("watchers", "Client watches by state.", "resource", "state")
+	Feeds          = registerGauge("feeds", "Store watches that client watches share.", "resource")
+	WatchDecodes   = registerCounter("watch_decodes_total", "Objects decoded for watches.", "resource")
+	WatchEncodes   = registerCounter("watch_encodes_total", "Encodings of shared events.", "resource")
+	QueueOverflows = registerCounter("watch_overflows_total", "Times that a client watch fell behind its feed.", "resource")
+	Failovers      = registerCounter("failovers_total", "Times that the connections to an unresponsive gateway were closed.", "gateway")
+)
+
+func registerGauge(name, help string, labels ...string) *metrics.GaugeVec {
+	gauge := metrics.NewGaugeVec(&metrics.GaugeOpts{Namespace: namespace, Name: name, Help: help}, labels)
+	legacyregistry.MustRegister(gauge)
+	return gauge
+}
+
+func registerCounter(name, help string, labels ...string) *metrics.CounterVec {
+	counter := metrics.NewCounterVec(&metrics.CounterOpts{Namespace: namespace, Name: name, Help: help}, labels)
+	legacyregistry.MustRegister(counter)
+	return counter
+}

@@ -1,0 +1,80 @@
+// Package sharedwatch serves the client watches of a key range from one store watch.
+//
+//	store --> feed (one per key range) --> index of selectors --> queue --> watcher --> client
+//	  |         '--> history (the last seconds) --------------------------^   ^
+//	  '--> private snapshot and replay ---------------------------------------'
+//
+// A feed covers exactly the range that its watchers asked for: a type, a namespace or an object. So a watch depends
+// on no shard outside its range. A feed starts at the current revision and never waits for a watcher, so neither an old
+// nor a slow watcher delays another. It ends with its last watcher.
+//
+// All exported methods are safe for concurrent use. Hub.mutex and feed.mutex are never held together, or while sending
+// to a client.
+package sharedwatch
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
+)
+
+// Source is the store. storeclient.Reader documents its sequences.
+type Source interface {
+	ReadSnapshot(ctx context.Context, keys storeclient.Range) iter.Seq2[storeclient.Batch, error]
+	ReadChanges(ctx context.Context, keys storeclient.Range, revision int64, progressInterval time.Duration) iter.Seq2[storeclient.Batch, error]
+	GetCurrentResourceVersion(ctx context.Context) (uint64, error)
+}
+
+// Hub holds the feeds of one type.
+type Hub struct {
+	ctx        context.Context
+	source     Source
+	objectType *storedobject.Type
+
+	mutex sync.Mutex
+	feeds map[storeclient.Range]*feed
+}
+
+// NewHub returns a hub whose watches end with ctx.
+func NewHub(ctx context.Context, source Source, objectType *storedobject.Type) *Hub {
+	return &Hub{ctx: ctx, source: source, objectType: objectType, feeds: map[storeclient.Range]*feed{}}
+}
+
+// acquireFeed returns the feed of keys, which the caller must pass to releaseFeed.
+func (h *Hub) acquireFeed(ctx context.Context, keys storeclient.Range) (*feed, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.feeds[keys] == nil {
+		h.mutex.Unlock()
+		revision, err := h.source.GetCurrentResourceVersion(ctx)
+		h.mutex.Lock()
+		if err != nil {
+			return nil, err
+		}
+		if h.feeds[keys] == nil {
+			h.feeds[keys] = startFeed(h, keys, int64(revision))
+		}
+	}
+	h.feeds[keys].referenceCount++
+	return h.feeds[keys], nil
+}
+
+func (h *Hub) releaseFeed(f *feed) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if f.referenceCount--; f.referenceCount == 0 {
+		h.endFeedLocked(f, context.Canceled)
+	}
+}
+
+// endFeedLocked ends the watchers of f with cause. Later watchers get a new feed.
+func (h *Hub) endFeedLocked(f *feed, cause error) {
+	if h.feeds[f.keys] == f {
+		delete(h.feeds, f.keys)
+	}
+	f.cancel(cause)
+}

@@ -1,0 +1,96 @@
+package shim
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apiserver/pkg/features"
+	"k8s.io/apiserver/pkg/registry/generic"
+	"k8s.io/apiserver/pkg/server/egressselector"
+	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/storage/etcd3"
+	"k8s.io/apiserver/pkg/storage/storagebackend"
+	"k8s.io/apiserver/pkg/storage/storagebackend/factory"
+	"k8s.io/apiserver/pkg/storage/value/encrypt/identity"
+	"k8s.io/apiserver/pkg/util/feature"
+	"k8s.io/client-go/tools/cache"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+)
+
+// Factory creates the stores of an API server. The watches of all types share one connection to each gateway, which
+// stays open until the process exits. It is safe for concurrent use.
+type Factory struct {
+	egressLookup egressselector.Lookup
+
+	mutex            sync.Mutex
+	clientsByServers map[string]*clientv3.Client
+}
+
+// NewFactory returns a factory whose stores open their connections through egressLookup, which may be nil.
+func NewFactory(egressLookup egressselector.Lookup) *Factory {
+	return &Factory{egressLookup: egressLookup, clientsByServers: map[string]*clientv3.Client{}}
+}
+
+// WrapGetter returns a getter whose registries use the factory.
+func (f *Factory) WrapGetter(upstream generic.RESTOptionsGetter) generic.RESTOptionsGetter {
+	return optionsGetter{upstream, f}
+}
+
+type optionsGetter struct {
+	upstream generic.RESTOptionsGetter
+	factory  *Factory
+}
+
+func (g optionsGetter) GetRESTOptions(resource schema.GroupResource, example runtime.Object) (generic.RESTOptions, error) {
+	options, err := g.upstream.GetRESTOptions(resource, example)
+	options.Decorator = g.factory.createStore
+	return options, err
+}
+
+// createStore is a generic.StorageDecorator.
+func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, resourcePrefix string, _ func(runtime.Object) (string, error),
+	newObject, newList func() runtime.Object, getAttributes storage.AttrFunc, _ storage.IndexerFuncs, _ *cache.Indexers,
+) (storage.Interface, factory.DestroyFunc, error) {
+	config := *sharedConfig
+	config.Transport.EgressLookup = f.egressLookup
+	client, err := f.getClient(config.Transport)
+	if err != nil {
+		return nil, nil, err
+	}
+	upstream, destroyUpstream, err := generic.NewRawStorage(&config, newObject, newList, resourcePrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	transformer := config.Transformer
+	if transformer == nil {
+		transformer = identity.NewEncryptCheckTransformer()
+	}
+	if feature.DefaultFeatureGate.Enabled(features.AllowUnsafeMalformedObjectDeletion) {
+		transformer = etcd3.WithCorruptObjErrorHandlingTransformer(transformer)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	decorated := NewStore(ctx, upstream, Config{
+		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix,
+		ObjectType: ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
+	})
+	return decorated, func() { cancel(); destroyUpstream() }, nil
+}
+
+func (f *Factory) getClient(transport storagebackend.TransportConfig) (*clientv3.Client, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	servers := strings.Join(transport.ServerList, ",")
+	if f.clientsByServers[servers] == nil {
+		client, err := storeclient.Connect(transport)
+		if err != nil {
+			return nil, err
+		}
+		f.clientsByServers[servers] = client
+	}
+	return f.clientsByServers[servers], nil
+}

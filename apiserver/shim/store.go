@@ -1,0 +1,108 @@
+// Package shim takes the place of kube-apiserver's watch cache. It serves watches from shared store watches and holds
+// no copy of the objects. Upstream's etcd3 store serves all other calls, so stored values and continue tokens are those
+// of an unmodified API server.
+package shim
+
+import (
+	"context"
+	"math"
+	"path"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"k8s.io/apimachinery/pkg/api/meta"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/util/flowcontrol"
+	"k8s.io/utils/ptr"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/sharedwatch"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
+)
+
+const maxListAttempts = 3
+
+// ObjectType describes the stored values of a store.
+type ObjectType = storedobject.Type
+
+// Config must describe the same keys and values as the upstream store.
+type Config struct {
+	// Client carries the snapshots and changes of watches.
+	Client *clientv3.Client
+	// KeyPrefix is the value of --etcd-prefix, and ResourcePrefix follows it in each key.
+	KeyPrefix, ResourcePrefix string
+	ObjectType                ObjectType
+}
+
+type store struct {
+	storage.Interface
+	config Config
+	hub    *sharedwatch.Hub
+}
+
+// NewStore decorates upstream, an etcd3 store. Its watches end with ctx.
+func NewStore(ctx context.Context, upstream storage.Interface, config Config) storage.Interface {
+	source := struct {
+		storage.Interface
+		storeclient.Reader
+	}{upstream, storeclient.Reader{Client: config.Client}}
+	return &store{Interface: upstream, config: config, hub: sharedwatch.NewHub(ctx, source, &config.ObjectType)}
+}
+
+func (s *store) Watch(ctx context.Context, key string, options storage.ListOptions) (watch.Interface, error) {
+	if options.ProgressNotify || options.RecordTimestamps { // No HTTP client can set these.
+		return s.Interface.Watch(ctx, key, options)
+	}
+	keys, err := s.convertKey(key, options.Recursive)
+	if err != nil {
+		return nil, err
+	}
+	revision, err := s.Versioner().ParseResourceVersion(options.ResourceVersion)
+	if err != nil {
+		return nil, err
+	}
+	sendsSnapshot := ptr.Deref(options.SendInitialEvents, revision == 0)
+	if revision == 0 && !sendsSnapshot {
+		// The start must precede each write that the client makes after this call.
+		if revision, err = s.GetCurrentResourceVersion(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// A watch that waits for an unreachable shard must not hold a seat of priority and fairness.
+	flowcontrol.WatchInitialized(ctx)
+	return s.hub.Watch(ctx, sharedwatch.Request{
+		Keys: keys, Predicate: options.Predicate, Revision: int64(min(revision, math.MaxInt64)), SendsSnapshot: sendsSnapshot,
+		MarksSnapshotEnd: ptr.Deref(options.SendInitialEvents, false) && options.Predicate.AllowWatchBookmarks,
+	}), nil
+}
+
+func (s *store) convertKey(key string, isRecursive bool) (storeclient.Range, error) {
+	key, err := storage.PrepareKey(s.config.ResourcePrefix, key, isRecursive)
+	keys := storeclient.Range{Start: strings.TrimSuffix(path.Join("/", s.config.KeyPrefix), "/") + key}
+	if isRecursive {
+		keys.End = clientv3.GetPrefixRangeEnd(keys.Start)
+	}
+	return keys, err
+}
+
+// GetList repeats a list whose connection was lost. clientv3 does that for Range, but not for RangeStream.
+func (s *store) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
+	for attempt := 1; ; attempt++ {
+		err := s.Interface.GetList(ctx, key, options, list)
+		if !isConnectionError(err) || attempt == maxListAttempts {
+			return err
+		}
+		if err := meta.SetList(list, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// isConnectionError excludes a gateway's own answers, which it sends only after its retries have failed.
+func isConnectionError(err error) bool {
+	return status.Code(err) == codes.Unavailable && !strings.HasPrefix(status.Convert(err).Message(), "kshard:")
+}
