@@ -36,11 +36,13 @@ func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			selected := newTopologyScenario()
-			selected.storageNodeCount = 6
+			if selected.storageNodeCount = 6; test.isRebooted {
+				selected.coordinatorCount = 6
+			}
 			var violation error
 			runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 				shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
-				stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
+				stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[2:][:selected.coordinatorCount/3]...)
 				c.crashMachines(stopped...)
 				checkWritable(c.simulation, task, c.gateways[0].process, keys[0])
 				if test.isOutageLong {
@@ -53,12 +55,7 @@ func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 				violation = c.checkHealthyShard(task)
 				c.restartMachines(stopped...)
 			})
-			if test.isRebooted && !test.isOutageLong {
-				// The only witnesses of the coordinator's last writes may be among the stopped nodes.
-				knownissue.ExpectFailure(t, violation, "healthy shard stalls")
-			} else {
-				assert.NoError(t, violation)
-			}
+			assert.NoError(t, violation)
 		})
 	}
 }

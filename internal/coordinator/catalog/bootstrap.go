@@ -16,9 +16,9 @@ import (
 const (
 	probeTimeout  = 500 * time.Millisecond
 	probeInterval = 25 * time.Millisecond
-	// foundingDelay lets the polls of an existing cluster's nodes arrive, when the configuration
-	// lists none of those nodes. It exceeds the longest gap between their retries.
-	foundingDelay = 3 * maxRetryDelay
+	// foundingDelay lets the heartbeats of an existing cluster's nodes arrive, when the configuration
+	// lists none of those nodes. It exceeds the longest gap between those.
+	foundingDelay = HeartbeatInterval + 3*maxRetryDelay
 	// reportTimeout is how long a clusterReport forbids founding. No data depends on it, since the founder waits for each configured node with a disk.
 	reportTimeout = 10 * time.Second
 )

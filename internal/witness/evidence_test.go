@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// buildEvidence gives the coordinators 1 to len(states) those states. One in stateUnknown is absent.
+func buildEvidence(states []State) evidence {
+	e := evidence{answers: map[domain.NodeID]answer{}}
+	for index, state := range states {
+		node := domain.NodeID(index + 1)
+		if e.members.Coordinators = append(e.members.Coordinators, node); state != stateUnknown {
+			e.answers[node] = answer{state: state, isListFinal: true}
+		}
+	}
+	return e
+}
+
+func TestRestartsNeedAnOperatorOnlyAsDocumented(t *testing.T) {
+	const all, zone = 6, -1
+	for name, test := range map[string]struct {
+		absentCount, rebootedCount int
+		isAutomatic                [3]bool
+	}{
+		"processes restart beside a lost zone":   {zone, 0, [3]bool{true, true, true}},
+		"all machines lose power":                {0, all, [3]bool{true, true, true}},
+		"one is lost and one reboots":            {1, 1, [3]bool{false, true, true}},
+		"all lose power and one never returns":   {1, all, [3]bool{false, false, true}},
+		"a zone is lost and one reboots":         {zone, 1, [3]bool{false, false, true}},
+		"a zone is lost and two reboot together": {zone, 2, [3]bool{}},
+	} {
+		for column, size := range []int{3, 5, 6} {
+			states, absentCount := make([]State, size), test.absentCount
+			if absentCount == zone {
+				absentCount = (size + 2) / 3
+			}
+			for index := range size - absentCount {
+				if states[index] = StateVerified; index < test.rebootedCount {
+					states[index] = StateUnverified
+				}
+			}
+			require.Equal(t, test.isAutomatic[column], buildEvidence(states).evaluate() == verdictConfirmed, "%s, with %d coordinators", name, size)
+		}
+	}
+}
+
+// An LSN has W holders, less one for each new witness, or for a removal. No quorum may hide them all behind absent witnesses and f faults.
+func TestEveryQuorumHasAnIntactHolder(t *testing.T) {
+	var visitStates func(states []State)
+	visitStates = func(states []State) {
+		var counts [stateCount]int
+		for _, state := range states {
+			counts[state]++
+		}
+		size, e := len(states), buildEvidence(states)
+		hiddenCount := counts[stateUnknown] + min((size-1)/2, counts[StateWiped]+counts[StateUnverified])
+		if isInFaultModel := counts[StateWiped] <= (size-1)/2; isInFaultModel && counts[stateUnknown] > 0 && e.evaluate() == verdictConfirmed {
+			require.Less(t, hiddenCount, size/2+1-counts[StateNew], "states %v", states)
+			for node, given := range e.answers {
+				e.answers[node] = answer{state: given.state}
+			}
+			if e.evaluate() == verdictConfirmed {
+				require.Less(t, hiddenCount, (size+1)/2, "states %v after a removal", states)
+			}
+		}
+		if counts[StateVerified] > size/2 {
+			require.Equal(t, verdictConfirmed, e.evaluate(), "states %v", states)
+		}
+		for state := State(0); size < 7 && state < stateCount; state++ {
+			visitStates(append(states, state))
+		}
+	}
+	visitStates(nil)
+}
