@@ -25,8 +25,10 @@ type entryApplier struct {
 		updateLeadership()
 	}
 	readEntries func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
-	compareView func(view *stateView, index uint64)
+	comparer    *comparer
 
+	// pausedDatabase, unless nil, receives no entries; see runBetweenEntries.
+	pausedDatabase *database
 	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
 	applicableIndex uint64
 	// isWaitingForBudget is true from budgetWaitTime until budget calls retryApply.
@@ -53,7 +55,7 @@ func (a *entryApplier) isStalled() bool {
 // admitBatch returns the next entries to apply, for which it has acquired byteCount from the node's budget, or
 // nil. It uses loaded if that starts with the right entry.
 func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {
-	if a.isApplying || a.isWaitingForBudget || a.core.database.isApplyPaused || a.core.isStopped || a.core.applied.Index >= a.applicableIndex {
+	if a.isApplying || a.isWaitingForBudget || a.pausedDatabase == a.core.database || a.core.isStopped || a.core.applied.Index >= a.applicableIndex {
 		return nil, 0
 	}
 	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != a.core.applied.Index+1 {
@@ -80,9 +82,9 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 	a.isApplying, a.applyTime = true, a.loop.GetTime()
 	var outcomes []appliedEntry
 	var view *stateView
-	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.core.database.comparison.index
+	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.comparer.getComparedIndex()
 	recordCommit := a.prepareCommitRecord(entries)
-	memory, isUnawaited := &ResultMemory{budget: a.budget}, !a.core.isLeader
+	memory, isUnawaited := a.budget.newResultMemory(), !a.core.isLeader
 	a.store.useDatabase(d, func() error {
 		if err := recordCommit(); err != nil {
 			return err
@@ -105,9 +107,9 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 		memory.releaseBytes()
 		a.budget.releaseBytes(byteCount)
 		if view != nil {
-			a.compareView(view, comparedIndex)
-		} else if err == nil && state.Index == d.comparison.index { // The comparison began during this work.
-			a.compareView(d.openView(), state.Index)
+			a.comparer.compareView(view, comparedIndex)
+		} else if err == nil && state.Index == a.comparer.getComparedIndex() { // The comparison began during this work.
+			a.comparer.compareView(d.openView(), state.Index)
 		}
 		if err != nil || a.core.isStopped {
 			return
@@ -150,11 +152,37 @@ func (g *Group) finishEntry(outcome appliedEntry) {
 		g.raft.ApplyConfChange(outcome.change)
 		// Without a durable commit index, a restart could return to a configuration whose
 		// removed member no longer exists. A replay during the disk check has one already.
-		if g.host.isVerified {
+		if g.set.owner.isDiskVerified() {
 			g.store.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
 		}
 		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
 	} else if len(entry.Data) > 0 {
 		g.machine.OnApplied(Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}, outcome.result)
 	}
+}
+
+// runBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
+func (g *Group) runBetweenEntries(task *eventloop.Task, d *database, work func() error) bool {
+	if d.isRetired() {
+		return false
+	}
+	g.applier.pausedDatabase = d
+	defer func() {
+		if g.applier.pausedDatabase == d {
+			g.applier.pausedDatabase = nil
+		}
+		g.applier.startApply(nil)
+	}()
+	for g.applier.isApplying && !d.isRetired() {
+		task.Sleep(time.Millisecond)
+	}
+	return g.store.awaitDatabase(task, d, work)
+}
+
+// getApplyAge returns how long the current batch of entries has taken, or zero.
+func (g *Group) getApplyAge() time.Duration {
+	if !g.applier.isApplying {
+		return 0
+	}
+	return g.loop.GetTime() - g.applier.applyTime
 }

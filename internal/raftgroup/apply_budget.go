@@ -59,3 +59,9 @@ func (b *applyBudget) releaseBytes(byteCount int) {
 		retry()
 	}
 }
+
+// newApplyBudget returns an unused budget.
+func newApplyBudget(limits *tuning.Replication) *applyBudget { return &applyBudget{limits: limits} }
+
+// newResultMemory returns the account of one batch.
+func (b *applyBudget) newResultMemory() *ResultMemory { return &ResultMemory{budget: b} }

@@ -98,7 +98,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	c := startCluster(t, 1, Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("acknowledged"))
-	directory := node.host.store.files.getStorePath(node.getGroup().database.record.getDirectoryName())
+	directory := node.host.store.files.getStorePath(node.getGroup().getDatabase().record.getDirectoryName())
 	node.Crash()
 	disk := node.copyDisk()
 	names, err := disk.List(directory)

@@ -52,7 +52,7 @@ func (n *testNode) finishBackgroundWork() {
 	if !n.compactions.hasFlushed.Swap(false) || n.compactions.threshold == 0 || n.IsDown() || n.getGroup() == nil {
 		return
 	}
-	if d := n.getGroup().database; !d.isRetired() && 2*int(d.db.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
+	if d := n.getGroup().getDatabase(); !d.isRetired() && 2*int(d.db.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
 		// DB.Compact would proceed in parts, which take less space than an automatic compaction. The flush enables
 		// the scheduler of a database that has just been opened. The host receives any error as a background error.
 		_ = errors.Join(d.db.Flush(), d.db.GetPebble().Compact(context.Background(), []byte{0}, []byte{0xff}, false))

@@ -49,78 +49,85 @@ type comparison struct {
 	hasDifference bool
 }
 
-// comparer runs the comparisons of one group.
+// comparer runs the comparisons of one replica.
 type comparer struct {
-	loop              *eventloop.Loop
-	core              *raftCore
-	peers             *peerSet
-	outbox            *outbox
-	scrubber          *scrubber
-	store             *diskStore
-	isApplying        func() bool
-	stopDamagedGroups func()
+	loop     *eventloop.Loop
+	store    *diskStore
+	scrubber *scrubber
+	replica  checkedReplica
+	// current belongs to the replica's current database.
+	current *comparison
 	// repeatTime is the earliest time of the next request of repeatComparison.
 	repeatTime time.Duration
 }
 
+// newComparer returns the comparer of replica, whose reads share the scrub's rate limit.
+func (s *scrubber) newComparer(replica checkedReplica) *comparer {
+	return &comparer{loop: s.loop, store: s.store, scrubber: s, replica: replica, current: &comparison{}}
+}
+
+// resetComparison must follow each change of the replica's database.
+func (r *comparer) resetComparison() { r.current = &comparison{} }
+
+// getComparedIndex returns the index after whose application compareView needs a view, or zero.
+func (r *comparer) getComparedIndex() uint64 { return r.current.index }
+
+// isComparing reports whether the replica is computing its checksum or collecting the others.
+func (r *comparer) isComparing() bool { return r.current.isRunning }
+
+// requestDueComparisons runs at each tick. leader is zero if none is known.
+func (r *comparer) requestDueComparisons(leader domain.ReplicaID) {
+	r.requestSnapshotComparison(leader)
+	r.repeatComparison(leader)
+}
+
+func (r *comparer) newRequest(to domain.ReplicaID, id, startIndex uint64) *checksumRequest {
+	return &checksumRequest{peerHeader: r.store.newPeerHeader(r.replica.getDatabase().record, to, 0), Comparison: id, StartIndex: startIndex}
+}
+
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
 func (r *comparer) requestComparison() {
-	if !r.core.IsLeader() || r.core.database.comparison.isRunning || len(r.core.applied.Voters) == 1 {
+	if !r.replica.IsLeader() || r.current.isRunning || len(r.replica.getAppliedState().Voters) == 1 {
 		return
 	}
 	id := r.loop.Random.Uint64() | 1
-	for _, member := range r.core.applied.listMembers() {
-		if member != r.core.ID {
-			r.loop.NotifyOverPath(member.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(member, 0), Comparison: id, StartIndex: r.core.GetLastIndex()})
+	for _, member := range r.replica.getAppliedState().listMembers() {
+		if member != r.replica.getDatabase().record.ID {
+			r.loop.NotifyOverPath(member.GetNode(), r.newRequest(member, id, r.replica.GetLastIndex()))
 		}
 	}
-	r.joinComparison(id, r.core.GetLastIndex())
+	r.joinComparison(id, r.replica.GetLastIndex())
 }
-
-// RequestComparison makes a leader compare the state of all members, unless it is doing so.
-func (g *Group) RequestComparison() { g.comparer.requestComparison() }
 
 // requestSnapshotComparison asks the leader for a comparison while the database is a copy that has been in
 // none. Until then, the group has one independent vote less.
 func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
-	if d := r.core.database; len(d.lineage) > 1 && !failpoint.IsEnabled("no-scrub") && d.comparison.lineage == nil && r.core.applied.Index > d.comparison.index && leader != 0 {
-		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
+	if d := r.replica.getDatabase(); len(d.lineage) > 1 && !failpoint.IsEnabled("no-scrub") && r.current.lineage == nil && r.replica.getAppliedState().Index > r.current.index && leader != 0 {
+		r.loop.NotifyOverPath(leader.GetNode(), r.newRequest(leader, 0, 0))
 	}
 }
 
 // repeatComparison asks the leader for a comparison while a difference is known, so that a member which
 // returns or is rebuilt settles it at once.
 func (r *comparer) repeatComparison(leader domain.ReplicaID) {
-	c, now := &r.core.database.comparison, r.loop.GetTime()
-	isNeeded := !c.isRunning && leader != 0 && (c.hasDifference || r.isDisputed())
+	c, now := r.current, r.loop.GetTime()
+	isNeeded := !c.isRunning && leader != 0 && (c.hasDifference || r.replica.IsDisputed())
 	if isNeeded && now < r.repeatTime {
 		return
 	}
 	if r.repeatTime = now + r.scrubber.interval/scrubDelayFactor; isNeeded {
-		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
+		r.loop.NotifyOverPath(leader.GetNode(), r.newRequest(leader, 0, 0))
 	}
-}
-
-func (r *comparer) isDisputed() bool {
-	return r.store.alarms.isActive(r.core.Shard, cluster.AlarmNoMajority)
-}
-
-func (i *inbox) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
-	reply := &checksumReply{}
-	if g := i.acceptPeerMessage(&request.peerHeader); g != nil {
-		g.comparer.handleRequest(request, reply)
-	}
-	i.loop.Reply(caller, reply)
 }
 
 func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply) {
-	c := &r.core.database.comparison
+	c := r.current
 	if request.Comparison == 0 {
-		if r.peers.areAllVotersActive() {
+		if r.replica.areAllVotersActive() {
 			r.requestComparison()
 		}
 	} else if c.id == request.Comparison {
-		reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || r.core.applied.Index < c.index
+		reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || r.replica.getAppliedState().Index < c.index
 	} else if request.StartIndex != 0 && !c.isRunning {
 		r.joinComparison(request.Comparison, request.StartIndex)
 	}
@@ -128,28 +135,30 @@ func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply)
 
 // joinComparison leaves the opening of the view to startApply if index has not been applied yet.
 func (r *comparer) joinComparison(id, index uint64) {
-	r.core.database.comparison = comparison{id: id, index: index}
-	if r.core.applied.Index == index && !r.isApplying() {
-		r.compareView(r.core.database.openView(), index)
+	r.current = &comparison{id: id, index: index}
+	if r.replica.getAppliedState().Index == index && !r.replica.isApplying() {
+		r.compareView(r.replica.getDatabase().openView(), index)
 	}
 }
 
 // compareView takes over view, which shows the state at index.
 func (r *comparer) compareView(view *stateView, index uint64) {
-	d := r.core.database
-	c := &d.comparison
+	d := r.replica.getDatabase()
+	c := r.current
 	if c.index != index || c.isRunning || d.isRetired() {
 		view.close()
 		return
 	}
 	d.acquireReference()
-	c.isRunning, c.lineage = true, d.getLineage(&r.core.applied)
+	c.isRunning, c.lineage = true, d.getLineage(r.replica.getAppliedState())
 	r.loop.StartTask(func(task *eventloop.Task) {
 		c.checksum = r.scrubber.computeChecksum(task, d, view)
 		view.close()
 		d.release()
 		if c.checksum != "" {
-			r.applyResult(task, d, voteCounter{votes: r.collectVotes(task, d), voters: r.core.applied.Voters, hasQuorum: r.core.applied.hasQuorum})
+			votes := r.collectVotes(task, d, c.id)
+			applied := r.replica.getAppliedState()
+			r.applyResult(task, d, c, voteCounter{votes: votes, voters: applied.Voters, hasQuorum: applied.hasQuorum})
 		}
 		c.isRunning = false
 	})
@@ -182,7 +191,7 @@ func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stat
 			byteCount /= lowSpaceSpeedFactor
 		}
 		s.chargeBytes(task, checksumCostFactor*byteCount)
-		if len(cursor) == 0 && view.hasAlteredRecord.Load() {
+		if len(cursor) == 0 && view.HasAlteredRecord() {
 			return ""
 		} else if len(cursor) == 0 {
 			return string(hash.Sum(nil))
@@ -191,14 +200,14 @@ func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stat
 }
 
 // collectVotes omits the members that have no checksum.
-func (r *comparer) collectVotes(task *eventloop.Task, d *database) []checksumVote {
-	members := r.core.applied.listMembers()
+func (r *comparer) collectVotes(task *eventloop.Task, d *database, id uint64) []checksumVote {
+	members := r.replica.getAppliedState().listMembers()
 	votes := make([]checksumVote, len(members))
 	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
 		interval := minChecksumPollInterval / 2
 		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(interval) {
 			interval = min(2*interval, checksumPollInterval)
-			request := &checksumRequest{peerHeader: r.outbox.newPeerHeader(members[index], 0), Comparison: d.comparison.id}
+			request := r.newRequest(members[index], id, 0)
 			message, _ := task.Call(members[index].GetNode(), request, checksumPollInterval)
 			reply, ok := message.(*checksumReply)
 			switch {
@@ -215,8 +224,7 @@ func (r *comparer) collectVotes(task *eventloop.Task, d *database) []checksumVot
 	return slices.DeleteFunc(votes, func(vote checksumVote) bool { return vote.checksum == "" })
 }
 
-func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCounter) {
-	c := &d.comparison
+func (r *comparer) applyResult(task *eventloop.Task, d *database, c *comparison, counter voteCounter) {
 	if d.isRetired() {
 		return
 	}
@@ -226,15 +234,14 @@ func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCo
 	case resultInconclusive:
 	case resultConfirmed:
 		r.scrubber.statistics.ComparisonCount++
-		if r.isDisputed() && r.store.awaitDatabase(task, d, func() error { return r.store.files.setDisputeFile(d.record, false) }) {
+		if r.replica.IsDisputed() && r.store.awaitDatabase(task, d, func() error { return r.store.files.setDisputeFile(d.record, false) }) {
 			r.store.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
 		}
 		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && r.store.awaitDatabase(task, d, func() error { return r.store.files.writeLineage(d.record, own) }) {
 			d.lineage = own
 		}
 	case resultDiverged:
-		d.recordDamage(fmt.Errorf("%w: %s", errDiverged, description))
-		r.stopDamagedGroups()
+		r.store.failDatabase(d, fmt.Errorf("%w: %s", errDiverged, description))
 	case resultDisputed:
 		r.store.alarms.raiseDisputeAlarm(d.record, description)
 		r.store.awaitDatabase(task, d, func() error {
@@ -242,3 +249,6 @@ func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCo
 		})
 	}
 }
+
+// getChecksum returns the checksum of the latest comparison, or "" unless it is complete.
+func (r *comparer) getChecksum() string { return r.current.checksum }

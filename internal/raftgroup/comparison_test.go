@@ -18,7 +18,7 @@ import (
 const alteredKey = "0000000005"
 
 func (n *testNode) alterState(t *testing.T, value string) {
-	db := n.getGroup().database.db
+	db := n.getGroup().getDatabase().db
 	require.NoError(t, db.Set([]byte(alteredKey), []byte(value)))
 	require.NoError(t, db.Flush())
 }
@@ -28,12 +28,12 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 	for range 1000 {
 		c.proposeEntry(leader, []byte("first"))
 		c.proposeEntry(leader, []byte("second"))
-		leader.Run(leader.getGroup().comparer.requestComparison)
+		leader.Run(leader.getGroup().RequestComparison)
 		c.proposeEntry(leader, []byte("third"))
 		c.RunFor(5 * time.Millisecond)
 	}
 	for _, node := range c.nodes {
-		require.Greater(t, node.host.scrubber.statistics.ComparisonCount, uint64(3))
+		require.Greater(t, node.host.GetStatistics().Scrub.ComparisonCount, uint64(3))
 		require.Empty(t, node.host.ListAlarms())
 	}
 }
@@ -41,9 +41,9 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
 	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	c.proposeEntry(leader, []byte("entry"))
-	c.waitUntil("the apply starts", func() bool { return leader.getGroup().applier.isApplying })
-	leader.Run(leader.getGroup().comparer.requestComparison)
-	c.waitUntil("the checksum matches", func() bool { return leader.host.scrubber.statistics.ComparisonCount == 1 })
+	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying() })
+	leader.Run(leader.getGroup().RequestComparison)
+	c.waitUntil("the checksum matches", func() bool { return leader.host.GetStatistics().Scrub.ComparisonCount == 1 })
 }
 
 func TestDivergedMinorityIsRebuilt(t *testing.T) {
@@ -74,15 +74,15 @@ func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
 	c.commitRandomBytes(leader, 1<<20)
 	leader.setFreeBytes(2500 << 10)
 	c.waitUntil("the node is low on space", leader.host.IsLowOnSpace)
-	leader.host.scrubber.readBudget.Refill(leader.Loop.GetTime(), scrubBytesPerSecond)
-	leader.host.scrubber.readBudget.Take(2 * scrubBytesPerSecond) // The second step waits.
-	leader.Run(leader.getGroup().comparer.requestComparison)
+	leader.host.groups.getScrubber().readBudget.Refill(leader.Loop.GetTime(), scrubBytesPerSecond)
+	leader.host.groups.getScrubber().readBudget.Take(2 * scrubBytesPerSecond) // The second step waits.
+	leader.Run(leader.getGroup().RequestComparison)
 	c.RunFor(time.Second)
-	comparison := &leader.getGroup().database.comparison
-	require.True(t, comparison.isRunning)
+	comparison := leader.getGroup().comparer
+	require.True(t, comparison.isComparing())
 	leader.setFreeBytes(1500 << 10)
-	c.waitUntil("the comparison has ended", func() bool { return !comparison.isRunning })
-	require.Empty(t, comparison.checksum)
+	c.waitUntil("the comparison has ended", func() bool { return !comparison.isComparing() })
+	require.Empty(t, comparison.getChecksum())
 }
 
 func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
@@ -112,7 +112,7 @@ func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 	c.RunFor(2 * testTimeout)
 	for _, node := range []*testNode{leader, victim} {
 		require.True(t, node.hasAlarm(cluster.AlarmNoMajority, false))
-		require.Zero(t, node.getGroup().database.record.Generation)
+		require.Zero(t, node.getGroup().getDatabase().record.Generation)
 	}
 	c.Filter = nil
 	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
@@ -123,10 +123,10 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	victim, names := followers[0], []string{divergedPrefix + "1", divergedPrefix + "1-2"}
 	for _, name := range names {
-		diverged := victim.getGroup().database
+		diverged := victim.getGroup().getDatabase()
 		require.NoError(t, diverged.db.Set([]byte(alteredKey), []byte(name)))
-		leader.Run(leader.getGroup().comparer.requestComparison)
-		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().database != diverged })
+		leader.Run(leader.getGroup().RequestComparison)
+		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().getDatabase() != diverged })
 		c.RunFor(2 * checksumPollInterval)
 	}
 	for _, name := range names {
@@ -145,7 +145,7 @@ func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	for _, victim := range followers {
 		victim.alterState(t, "wrong")
-		leader.Run(leader.getGroup().comparer.requestComparison)
+		leader.Run(leader.getGroup().RequestComparison)
 		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
 	}
 }
@@ -175,7 +175,7 @@ func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 		for index, node := range c.nodes {
 			node.alterState(t, map[bool]string{true: strconv.Itoa(index), false: "equal"}[isDisputed])
 		}
-		leader.Run(leader.getGroup().comparer.requestComparison)
+		leader.Run(leader.getGroup().RequestComparison)
 		c.RunFor(2 * checksumPollInterval)
 		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
 		require.NoError(t, c.restartNode(victim, victim.copyDisk()))
@@ -189,14 +189,14 @@ func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
 	copied := followers[1]
 	c.isolateNode(copied)
 	leader.alterState(t, "wrong")
-	leader.Run(leader.getGroup().comparer.requestComparison)
+	leader.Run(leader.getGroup().RequestComparison)
 	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 		_, isComparison := message.(*checksumRequest)
 		return !isComparison
 	}
 	disk := copied.copyDisk()
-	require.NoError(t, disk.RemoveAll(copied.host.store.files.getStorePath(copied.getGroup().database.record.getDirectoryName())))
+	require.NoError(t, disk.RemoveAll(copied.host.store.files.getStorePath(copied.getGroup().getDatabase().record.getDirectoryName())))
 	for range 2 {
 		require.NoError(t, c.restartNode(copied, disk))
 		c.waitUntilApplied(copied, leader.getGroup().GetAppliedIndex())

@@ -42,7 +42,7 @@ func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCl
 	c.commitValues(leader, 20)
 	for _, node := range c.nodes {
 		c.waitUntilApplied(node, leader.getGroup().GetLastIndex())
-		require.NoError(t, node.getGroup().database.db.Flush())
+		require.NoError(t, node.getGroup().getDatabase().db.Flush())
 	}
 	c.commitValues(leader, 5)
 	c.RunFor(time.Second)
@@ -73,7 +73,7 @@ func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
 }
 
 func (n *testNode) readState(t *testing.T) (records []string) {
-	view := n.getGroup().database.openView()
+	view := n.getGroup().getDatabase().openView()
 	defer view.close()
 	_, err := view.visitRecords(nil, 1<<30, func(key, value []byte) error {
 		records = append(records, string(key)+"="+string(value))
@@ -160,7 +160,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&scrubbedFile{FileVerifier: node.getGroup().database.db.NewFileVerifier(node.host.store.files.fs, filePath), path: filePath}).verifyNextBlocks()
+				err := (&scrubbedFile{FileVerifier: node.getGroup().getDatabase().db.NewFileVerifier(node.host.store.files.fs, filePath), path: filePath}).verifyNextBlocks()
 				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}
@@ -246,7 +246,7 @@ func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 		return options
 	}})
 	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
-	damaged := victim.getGroup().database
+	damaged := victim.getGroup().getDatabase()
 	require.NoError(t, damaged.db.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
 	require.NoError(t, damaged.db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	require.Eventually(t, func() bool { return hasRewriteBegun.Load() && damaged.getDamage() != nil }, time.Minute, time.Millisecond)
@@ -261,7 +261,7 @@ func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
 				c.commitValues(victim, 70)
 				fileDamages[name](t, victim.disk, victim.findFile(t, logName, pattern))
 				c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
-				require.Zero(t, victim.getGroup().database.record.Generation)
+				require.Zero(t, victim.getGroup().getDatabase().record.Generation)
 			})
 		}
 	}
@@ -323,7 +323,7 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 			c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
 			index := c.proposeEntry(victim, []byte("uncommitted"))
 			if isDamaged {
-				victim.getGroup().database.recordDamage(errDamaged)
+				victim.getGroup().getDatabase().recordDamage(errDamaged)
 			}
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })

@@ -36,15 +36,13 @@ type database struct {
 	lastLegacyIndex uint64
 	// damage is the first evidence that the replica's data is wrong or lost. Any goroutine may set it.
 	// No work on the database succeeds afterward, even if it has ignored the error of a read.
-	damage     atomic.Pointer[error]
-	comparison comparison
-	// lineage is the stored one; see Group.getLineage.
+	damage atomic.Pointer[error]
+	// lineage is the stored one; see getLineage.
 	lineage lineage
 	// wasDisputed is true if the directory had disputeFileName when the database was opened, or if its source was disputed.
 	wasDisputed bool
-	// repairer is nil unless the machine's records have checksums. It sets isApplyPaused while it uses the database.
-	repairer      *RecordRepairer
-	isApplyPaused bool
+	// verifier is nil unless the machine's records have checksums.
+	verifier recordVerifier
 	// useCount counts background work and open views. onUnused is nil until the database is retired,
 	// and runs when the count reaches zero.
 	useCount int
@@ -314,3 +312,9 @@ func (d *database) setInitialState(applied appliedState, seed []byte) error {
 
 // acquireReference keeps d open until the matching release.
 func (d *database) acquireReference() { d.useCount++ }
+
+// failDatabase records cause as the damage of d, and stops its replica.
+func (s *diskStore) failDatabase(d *database, cause error) {
+	d.recordDamage(cause)
+	s.failures.stopDamagedGroups()
+}

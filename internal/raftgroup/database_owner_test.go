@@ -23,7 +23,7 @@ func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
 			other := replicaRecord{Shard: testShard, ID: record.ID, Generation: 9}
 			changeOwner(victim.host, &other)
 			// Its applied index fits the victim's log, but it has none of the values.
-			misplaced, err := victim.host.store.createDatabase(other, victim.getGroup().applied, nil)
+			misplaced, err := victim.host.store.createDatabase(other, *victim.getGroup().getAppliedState(), nil)
 			require.NoError(t, err)
 			require.NoError(t, misplaced.db.Close())
 
@@ -51,7 +51,7 @@ func TestDatabaseWithoutOwnerFileGetsOne(t *testing.T) {
 func TestMisplacedDatabaseWithoutOwnerFileIsRebuilt(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	victim := followers[0]
-	record, applied := *victim.host.store.findReplica(testShard), victim.getGroup().applied
+	record, applied := *victim.host.store.findReplica(testShard), *victim.getGroup().getAppliedState()
 	other := replicaRecord{Shard: testShard + 1, ID: domain.NewReplicaID(9, victim.host.loop.ID)}
 	applied.Voters = []domain.ReplicaID{other.ID}
 	misplaced, err := victim.host.store.createDatabase(other, applied, nil)

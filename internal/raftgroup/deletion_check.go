@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -12,8 +11,7 @@ import (
 )
 
 const (
-	deletionQueryTimeout  = 2 * time.Second
-	deletionRetryInterval = 100 * time.Millisecond
+	deletionQueryTimeout = 2 * time.Second
 )
 
 // deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Last.
@@ -54,10 +52,10 @@ func init() {
 	wire.Register[deletionReply]()
 }
 
-func (i *inbox) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
-	group, reply := i.host.FindGroup(query.Shard), &deletionReply{}
+func (s *groupSet) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
+	group, reply := s.FindGroup(query.Shard), &deletionReply{}
 	if group == nil || group.isStopped || group.forkDetector.isForked {
-		i.loop.Reply(caller, reply)
+		s.loop.Reply(caller, reply)
 		return
 	}
 	db, applied := group.database.db, group.applied
@@ -68,33 +66,21 @@ func (i *inbox) handleDeletionQuery(caller eventloop.Caller, query *deletionQuer
 		return err
 	}, func(err error) {
 		if err == nil {
-			i.loop.Reply(caller, reply)
+			s.loop.Reply(caller, reply)
 		}
 	})
 }
 
-// canDeleteReplica takes a shard that no longer lists the node's replica, or nil for a removed shard. It
-// reports whether a voter has applied that replica's removal and all its entries. The catalog cannot
-// know either. Without an answer, it schedules another reconciliation.
-func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
-	if shard == nil || c.host.FindGroup(shard.ID) == nil {
-		return true
+// isRemovalConfirmed reports whether voter has applied the replica's removal and all its entries. The catalog cannot know either.
+func (g *Group) isRemovalConfirmed(task *eventloop.Task, voter domain.ReplicaID) bool {
+	last, isRead := g.readHistoryPoint(task)
+	if !isRead || last.Index < g.hardState.GetCommit() || voter.GetNode() == g.loop.ID || g.forkDetector.isForked {
+		return false
 	}
-	group := c.host.FindGroup(shard.ID)
-	last, isRead := group.forkDetector.readHistoryPoint(task)
-	for _, voter := range shard.ListVoters() {
-		if !isRead || last.Index < group.hardState.GetCommit() || voter.GetNode() == c.loop.ID || c.host.isStopping() {
-			continue
-		}
-		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Last: last}
-		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
-		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
-			group.forkDetector.reportFork(query.Last.Index, 0)
-			return false
-		} else if ok && reply.IsRedundant {
-			return true
-		}
+	message, _ := task.Call(voter.GetNode(), &deletionQuery{Shard: g.Shard, Replica: g.ID, Last: last}, deletionQueryTimeout)
+	reply, ok := message.(*deletionReply)
+	if ok && reply.IsForked {
+		g.forkDetector.reportFork(last.Index, 0)
 	}
-	c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
-	return false
+	return ok && reply.IsRedundant
 }

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -41,13 +42,12 @@ func (h *Host) checkDisk(task *eventloop.Task) {
 // replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
 // databases alone may name witnesses that were removed long ago. On an old disk they are committed too.
 func (h *Host) replayCatalog(task *eventloop.Task) {
-	index, found := h.findGroupIndex(domain.CatalogShard)
-	if !found {
+	group := h.groups.findOpenGroup(domain.CatalogShard)
+	if group == nil {
 		return
 	}
-	group := h.groups[index]
-	group.scheduleReady()
-	for group.GetUnappliedCount() > 0 && !group.isStopped && !h.isStopping() {
+	group.startReplay()
+	for group.GetUnappliedCount() > 0 && !group.IsStopped() && !h.isStopping() {
 		task.Sleep(time.Millisecond)
 	}
 }
@@ -65,8 +65,8 @@ func (h witnessHost) LiftSuspicion()                         { h.suspicion.clear
 func (h witnessHost) ReportRollback(err error, wasUsed bool) { h.reportRollback(err, wasUsed) }
 
 func (h witnessHost) ListPeers() (nodes []domain.NodeID) {
-	for _, group := range h.groups {
-		for _, member := range group.applied.listMembers() {
+	for _, group := range h.ListGroups() {
+		for _, member := range group.getAppliedState().listMembers() {
 			nodes = append(nodes, member.GetNode())
 		}
 	}
@@ -83,8 +83,22 @@ func (h witnessHost) LacksCatalogReplica() bool {
 
 // ListReplacedShards is incomplete while the node has no view, or still replays its catalog replica.
 func (h witnessHost) ListReplacedShards() (shards []domain.ShardID, isComplete bool) {
-	index, hasCatalog := h.findGroupIndex(domain.CatalogShard)
-	isReplaying := !h.isVerified && hasCatalog && h.groups[index].GetUnappliedCount() > 0
+	group := h.groups.findOpenGroup(domain.CatalogShard)
+	isReplaying := !h.isVerified && group != nil && group.GetUnappliedCount() > 0
 	hasView := h.reconciler.desiredState != nil && h.reconciler.desiredState.Version != 0
 	return h.reconciler.listReplacedShards(), !h.isClusterFounded() || hasView && !isReplaying
+}
+
+// warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
+func (h *Host) warnOfSuspectReplicas() {
+	var absent []domain.NodeID
+	for _, shard := range h.ListWaitingShards() {
+		for _, id := range h.groups.FindGroup(shard).listAwaitedVoters() {
+			absent = append(absent, id.GetNode())
+		}
+	}
+	if slices.Sort(absent); len(absent) > 0 {
+		h.loop.Logger.Warn(witness.SuspectDiskWarning, "absent", slices.Compact(absent),
+			"reason", "replicas wait for their peers; start the absent nodes, or restart with the flag if they are lost for good", "flag", "--accept-copied-disk="+h.suspicion.ID)
+	}
 }

@@ -94,7 +94,7 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 func TestPauseDuringDiskWorkDoesNotHalt(t *testing.T) {
 	for name, isBusy := range map[string]func(*testNode) bool{
 		"log write": func(node *testNode) bool { return node.host.store.isWriting },
-		"apply":     func(node *testNode) bool { return node.getGroup().applier.isApplying },
+		"apply":     func(node *testNode) bool { return node.getGroup().isApplying() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Options{})

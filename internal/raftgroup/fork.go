@@ -157,3 +157,42 @@ func (f *forkDetector) readHistoryPoint(task *eventloop.Task) (point historyPoin
 	})
 	return point, ok
 }
+
+// applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
+// The stored commit index trails, so the last entries may have been acknowledged too.
+func (g *Group) applyRemainingEntries() error {
+	if _, err := g.store.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
+		return err
+	}
+	return g.database.db.Flush()
+}
+
+// forkedReplica describes a replica that closeIfForked has closed.
+type forkedReplica struct {
+	Record replicaRecord
+	// Applied is the last entry that the replica knew to be committed.
+	Applied wal.Position
+	// ForkTerm is a term of the group's history after the fork, or zero if none is known.
+	ForkTerm uint64
+}
+
+// closeIfForked stops a forked replica, applies its whole log and closes its database. It returns nil for any other replica.
+func (g *Group) closeIfForked(task *eventloop.Task) *forkedReplica {
+	for g.forkDetector.isForked && !g.isStopped && (g.applier.isApplying || g.appender.unwrittenCount > 0) {
+		task.Sleep(time.Millisecond)
+	}
+	if !g.forkDetector.isForked || g.isStopped {
+		return nil
+	}
+	g.stop()
+	// Only damage lets the node continue after a failure, and that database is kept as it is.
+	g.store.awaitDatabase(task, g.database, g.applyRemainingEntries)
+	g.set.stopReplica(g.Shard, retention{})
+	g.store.waitForRetiredDatabases(task, g.ID)
+	return &forkedReplica{g.database.record, wal.Position{Index: g.applied.Index, Term: g.applied.Term}, g.forkDetector.forkTerm}
+}
+
+// readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
+func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
+	return g.forkDetector.readHistoryPoint(task)
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -29,13 +28,9 @@ const (
 
 // forkArchiver moves the databases with entries that their group lacks out of the store, and raises their alarms.
 type forkArchiver struct {
-	loop      *eventloop.Loop
-	store     *diskStore
-	rebuilder *rebuilder
-	host      interface {
-		ListGroups() []*Group
-		stopReplica(shard domain.ShardID, policy retention)
-	}
+	loop   *eventloop.Loop
+	store  *diskStore
+	groups *groupSet
 	// undrainedNames holds the kept databases of removed shards. Its elements are immutable.
 	undrainedNames []string
 }
@@ -43,30 +38,23 @@ type forkArchiver struct {
 // preserveForkedReplicas moves the database of each forked replica out of the store, and then rebuilds
 // the replica from its group, which may need its vote.
 func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) {
-	for _, group := range a.host.ListGroups() {
-		for group.forkDetector.isForked && !group.isStopped && (group.applier.isApplying || group.appender.unwrittenCount > 0) {
-			task.Sleep(time.Millisecond)
-		}
-		if !group.forkDetector.isForked || group.isStopped {
+	for _, group := range a.groups.ListGroups() {
+		forked := group.closeIfForked(task)
+		if forked == nil {
 			continue
 		}
-		group.stop()
-		// Only damage lets the node continue after a failure, and that database is kept as it is.
-		a.store.awaitDatabase(task, group.database, group.applyRemainingEntries)
-		a.host.stopReplica(group.Shard, retention{})
-		a.store.waitForRetiredDatabases(task, group.ID)
-		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
+		record, name := forked.Record, fmt.Sprintf(forkNameFormat, group.Shard, forked.Applied.Term, forked.Applied.Index)
 		hardState := a.store.getLog().GetHardState(group.ID)
 		hardState.Commit = nil
 		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
-		a.store.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
+		a.store.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(forked.ForkTerm, 1) - 1}, HardState: hardState})
 		a.store.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
 		task.Wait(a.store.addCallback)
 		task.RunInBackground(func() { err = a.moveLastFork() })
 		if err != nil {
 			return err
 		}
-		a.rebuilder.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
+		a.groups.getRebuilder().startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
 		a.loop.StartTask(a.reportPreservedDatabases)
 	}
 	return nil
@@ -79,15 +67,6 @@ func (a *forkArchiver) moveLastFork() error {
 		return nil
 	}
 	return a.store.files.moveOutOfStore(oldName, newName)
-}
-
-// applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
-// The stored commit index trails, so the last entries may have been acknowledged too.
-func (g *Group) applyRemainingEntries() error {
-	if _, err := g.store.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
-		return err
-	}
-	return g.database.db.Flush()
 }
 
 // reportPreservedDatabases keeps an alarm active for each fork, and updates undrainedNames, until no preserved database is left.

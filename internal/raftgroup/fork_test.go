@@ -121,7 +121,7 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			c.commitOtherEntries(1, 1)
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(2*lostEntryCount, 1))
-			value, err := engine.ReadValue(c.intact.getGroup().database.db, fmt.Appendf(nil, "%010d", c.lostIndex))
+			value, err := engine.ReadValue(c.intact.getGroup().getDatabase().db, fmt.Appendf(nil, "%010d", c.lostIndex))
 			require.NoError(t, err)
 			require.NotEqual(t, "lost", string(value), "the rebuilt replica must equal its group")
 		})
@@ -233,8 +233,8 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 			_, followers := c.waitForLeader(c.nodes)
 			victim := followers[0]
 			victim.Run(func() {
-				if victim.getGroup().database.recordDamage(errDiverged); isStopped {
-					victim.host.stopDamagedGroups()
+				if victim.getGroup().getDatabase().recordDamage(errDiverged); isStopped {
+					victim.host.groups.stopDamagedGroups()
 				}
 				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})

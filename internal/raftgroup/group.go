@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Machine is the replicated state of a group.
@@ -30,7 +31,7 @@ type Machine interface {
 // Group is one replica of a Raft group. It passes ticks, messages and each raft.Ready to its parts.
 type Group struct {
 	raftCore
-	host            *Host
+	set             *groupSet
 	store           *diskStore
 	loop            *eventloop.Loop
 	machine         Machine
@@ -54,17 +55,17 @@ type Group struct {
 	confirmer     confirmer
 	guardDriver   voteGuardDriver
 	reconfigurer  reconfigurer
-	sender        snapshotSender
+	sender        *snapshotSender
 	receiver      snapshotReceiver
 	reclaimer     *reclaimer
-	comparer      comparer
+	comparer      *comparer
 	forkDetector  forkDetector
 }
 
-func newGroup(h *Host, opened *database) (*Group, error) {
-	g := assembleGroup(h, opened)
+func newGroup(s *groupSet, opened *database) (*Group, error) {
+	g := assembleGroup(s, opened)
 	// A commit index is written only along with other changes, so it may trail the database.
-	stored := h.store.getLog().GetHardState(g.ID)
+	stored := s.store.getLog().GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
 	g.outbox.durableTerm = stored.GetTerm()
 	var err error
@@ -83,10 +84,11 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 
 func (g *Group) openMachine(opened *database) (err error) {
 	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.flushed, opened.flushed.Index, nil
+	g.comparer.resetComparison()
 	if opened.wasDisputed {
 		g.store.alarms.raiseDisputeAlarm(opened.record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
 	}
-	g.machine, err = g.host.options.NewMachine(g, opened.db, opened.seed)
+	g.machine, err = g.set.options.NewMachine(g, opened.db, opened.seed)
 	return err
 }
 
@@ -105,7 +107,7 @@ func (g *Group) start() {
 }
 
 func (g *Group) tick() {
-	_, diskStallAge := g.host.GetLogWrites()
+	_, diskStallAge := g.set.GetLogWrites()
 	g.latencies.measureLatencies(diskStallAge)
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
@@ -120,8 +122,7 @@ func (g *Group) tick() {
 	g.peers.recordAppliedIndex()
 	g.sender.expireTransfers()
 	g.leaderWaiters.answerDueWaiters()
-	g.comparer.requestSnapshotComparison(g.leader)
-	g.comparer.repeatComparison(g.leader)
+	g.comparer.requestDueComparisons(g.leader)
 	g.guardDriver.advanceVoteGuard()
 }
 
@@ -130,7 +131,7 @@ func (g *Group) tick() {
 // A replica that cannot apply entries would win, and never serve.
 func (g *Group) canCampaign() bool {
 	return g.appender.unwrittenCount == 0 && len(g.voteGate.withheld) == 0 &&
-		!g.applier.cannotApply() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+		!g.applier.cannotApply() && !g.set.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
 }
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }
@@ -175,8 +176,8 @@ func (g *Group) SetProgressListener(listener func()) { g.applier.onProgress = li
 // Propose appends a copy of data, which must not be empty, to the leader's log. It fails if the replica does
 // not lead or is transferring its leadership, and data is then in no log.
 func (g *Group) Propose(data []byte) (index uint64, ok bool) {
-	if err := g.host.loop.CheckFormat(data); err != nil {
-		g.host.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
+	if err := g.set.loop.CheckFormat(data); err != nil {
+		g.set.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
 		return 0, false
 	}
 	g.truncator.retained.recordProposal(len(data))
@@ -190,7 +191,7 @@ func (g *Group) RunInBackground(work func() error, done func(error)) {
 }
 
 func (g *Group) processReady() {
-	for !g.isStopped && g.host.diskFailure == nil && g.raft.HasReady() {
+	for !g.isStopped && !g.set.owner.hasDiskFailed() && g.raft.HasReady() {
 		g.isBuildingReady = true
 		ready := g.raft.Ready()
 		g.isBuildingReady = false
@@ -205,7 +206,7 @@ func (g *Group) processReady() {
 			g.leader, g.isRaftLeader = domain.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
 		}
 		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
-			g.host.catchUpWindows.recordCommit(getDataSize(ready.CommittedEntries))
+			g.set.catchUpWindows.recordCommit(getDataSize(ready.CommittedEntries))
 		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {
@@ -232,7 +233,7 @@ func (g *Group) processReady() {
 }
 
 func (g *Group) reportToObserver(message *raftpb.Message) {
-	if observe := g.host.options.ObserveMessage; observe != nil {
+	if observe := g.set.options.ObserveMessage; observe != nil {
 		observe(g, message)
 	}
 }
@@ -254,3 +255,32 @@ func (g *Group) IsDisputed() bool { return g.store.alarms.isActive(g.Shard, clus
 
 // ReportGarbage tells the group that an applied entry has deleted data from its database.
 func (g *Group) ReportGarbage() { g.reclaimer.ReportGarbage() }
+
+// RequestComparison makes a leader compare the state of all members, unless it is doing so.
+func (g *Group) RequestComparison() { g.comparer.requestComparison() }
+
+// NewRecordRepairer may only be called while the machine is opened; see integrity.NewRecordRepairer.
+func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *RecordRepairer {
+	return NewRecordRepairer(g.loop, g.store, g, verifyRecord)
+}
+
+// isApplying reports whether a batch of entries is being applied in the background.
+func (g *Group) isApplying() bool { return g.applier.isApplying }
+
+// areAllVotersActive reports whether the replica has recently heard from each voter.
+func (g *Group) areAllVotersActive() bool { return g.peers.areAllVotersActive() }
+
+// IsStopped reports whether the replica has ended all participation in its group.
+func (g *Group) IsStopped() bool { return g.isStopped }
+
+// startReplay applies the stored committed entries. It does not require a verified disk.
+func (g *Group) startReplay() { g.scheduleReady() }
+
+// DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while
+// RequiredLogs keeps a majority of them from electing a leader.
+func (g *Group) DescribeLog() wire.ReplicaLog {
+	if !g.hasRequiredLog() || g.isSuspectWithRequiredLog() {
+		return g.store.describeLog(g.ID, nil)
+	}
+	return g.store.describeLog(g.ID, g.applied.Voters)
+}

@@ -5,58 +5,54 @@ import (
 )
 
 // assembleGroup connects the parts of a Group, and starts nothing.
-func assembleGroup(h *Host, opened *database) *Group {
-	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, host: h, store: h.store, loop: h.loop}
-	loop, core, peers, store := h.loop, &g.raftCore, &g.peers, h.store
+func assembleGroup(s *groupSet, opened *database) *Group {
+	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, set: s, store: s.store, loop: s.loop}
+	loop, core, peers, store := s.loop, &g.raftCore, &g.peers, s.store
 	g.scheduleReady = loop.NewTrigger(g.processReady)
+	g.sender, g.comparer = newSnapshotSender(loop, store, g, s.options.SnapshotChunkBytes), s.scrubber.newComparer(g)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: h,
+		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: s.owner,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 		shouldWithholdEntries: g.shouldWithholdEntries, resolveSplitVote: g.elector.resolveSplitVote,
 	}
 	g.voteGate = voteGate{
-		loop: loop, core: core, attester: h.witness.Attester, diskMark: h.witness.GetOwnLSN(),
+		loop: loop, core: core, attester: s.witness.Attester, diskMark: s.witness.GetOwnLSN(),
 		transmitRaftMessage: g.outbox.transmitRaftMessage, extendElection: g.elector.extendElection,
 	}
-	g.commitGate = commitGate{loop: loop, core: core, attester: h.witness.Attester}
+	g.commitGate = commitGate{loop: loop, core: core, attester: s.witness.Attester}
 	g.appender = logAppender{
-		loop: loop, core: core, log: h.store.getLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
+		loop: loop, core: core, log: s.store.getLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
 		extendCampaign: g.elector.extendCampaign,
 	}
 	g.applier = entryApplier{
-		loop: loop, core: core, log: h.store.getLog(), store: store, budget: &h.applyBudget, group: g,
-		readEntries: raftStorage{g}.readEntries, compareView: g.comparer.compareView,
+		loop: loop, core: core, log: s.store.getLog(), store: store, budget: s.applyBudget, group: g,
+		readEntries: raftStorage{g}.readEntries, comparer: g.comparer,
 		retryApply: func() {
 			g.applier.isWaitingForBudget = false
 			g.applier.startApply(nil)
 		},
 	}
 	g.truncator = logTruncator{
-		loop: loop, core: core, peers: peers, log: h.store.getLog(), store: store,
-		findTransfer: g.sender.findTransfer,
-		retained:     store.newRetainedLog(opened.record),
+		loop: loop, core: core, peers: peers, log: s.store.getLog(), store: store,
+		sender:   g.sender,
+		retained: store.newRetainedLog(opened.record),
 	}
-	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: h.options.GetCoordinatorLatency}
+	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: s.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
 	g.latencies = latencyComparer{
-		loop: loop, core: core, peers: peers, getCoordinatorLatency: h.options.GetCoordinatorLatency, transferLeadership: g.transferrer.transferLeadership,
+		loop: loop, core: core, peers: peers, getCoordinatorLatency: s.options.GetCoordinatorLatency, transferLeadership: g.transferrer.transferLeadership,
 	}
 	g.leaderWaiters = leaderWaitList{loop: loop, core: core}
 	g.confirmer = confirmer{loop: loop, core: core, outbox: &g.outbox, confirmedNumbers: map[domain.ReplicaID]uint64{}}
 	g.guardDriver = voteGuardDriver{
-		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: &h.suspicion, appender: &g.appender,
+		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: s.options.Guards, appender: &g.appender,
 	}
-	g.reconfigurer = reconfigurer{core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
-	g.sender = snapshotSender{isDisputed: g.IsDisputed, loop: loop, core: core, peers: peers, store: store, chunkBytes: h.options.SnapshotChunkBytes}
+	g.reconfigurer = reconfigurer{sender: g.sender, core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
 	g.receiver = snapshotReceiver{
-		loop: loop, core: core, store: store, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
+		loop: loop, core: core, store: store, fetcher: s.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}
 	g.reclaimer = store.newReclaimer()
-	g.comparer = comparer{
-		loop: loop, core: core, peers: peers, outbox: &g.outbox, scrubber: &h.scrubber, store: store,
-		isApplying: func() bool { return g.applier.isApplying }, stopDamagedGroups: h.stopDamagedGroups,
-	}
-	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: h.store.getLog(), store: store, wakeLifecycle: h.wakeLifecycle}
+	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: s.store.getLog(), store: store, wakeLifecycle: s.owner.wakeLifecycle}
 	return g
 }

@@ -12,8 +12,8 @@ import (
 // continues without the replicas that have none. Otherwise it accepts only what its fullest replica can store.
 
 // canStoreEntries is false for a peer that is silent or needs a snapshot. Its free space is then unknown or of no use.
-func (s *peerSet) canStoreEntries(id domain.ReplicaID) bool {
-	return id == s.core.ID || (s.isPeerActive(id) && !s.getPeer(id).needsSnapshot)
+func (g *Group) canStoreEntries(id domain.ReplicaID) bool {
+	return id == g.ID || (g.peers.isPeerActive(id) && !g.sender.getProgress(id).IsNeeded)
 }
 
 // hasSpace reports whether the replica can store entries, and is known to have at least floor free.
@@ -22,7 +22,7 @@ func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
 		return !g.store.space.getUsage().IsBelow(floor)
 	}
 	known := g.peers.getPeer(id)
-	return g.peers.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
+	return g.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
 }
 
 // IsNearFull reports whether the leader must refuse growth: a commit needs a voter that is near full, or its own disk has no room for the log.
@@ -30,7 +30,7 @@ func (g *Group) IsNearFull() bool {
 	if g.store.space.getUsage().IsBelow(diskspace.FloorAppend) {
 		return true
 	}
-	hasNearFullVoter := g.host.IsNearFull() ||
+	hasNearFullVoter := g.store.space.getUsage().IsNearFull() ||
 		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return g.peers.getPeer(id).isNearFull && g.peers.isPeerActive(id) })
 	return hasNearFullVoter && !g.applied.hasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.FloorGrowth) })
 }
@@ -40,7 +40,7 @@ func (g *Group) GetFullestDisk() diskspace.Usage {
 	fullest := g.store.space.getUsage()
 	for _, id := range g.applied.Voters {
 		usage := g.peers.getPeer(id).usage
-		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.peers.canStoreEntries(id) && !g.peers.getPeer(id).areEntriesWithheld {
+		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.canStoreEntries(id) && !g.peers.getPeer(id).areEntriesWithheld {
 			fullest = usage
 		}
 	}
@@ -68,7 +68,7 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 func (g *Group) admitEntries(message *raftMessage) bool {
 	const unappliedDivisor = 8
 	if usage := g.store.space.getUsage(); usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
-		g.store.getLog().FindSuffix(g.ID, usage.FreeBytes/int64(unappliedDivisor*len(g.host.groups))) > g.applied.Index+1 {
+		g.store.getLog().FindSuffix(g.ID, usage.FreeBytes/int64(unappliedDivisor*len(g.set.groups))) > g.applied.Index+1 {
 		return false
 	}
 	var byteCount int64

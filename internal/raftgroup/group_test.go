@@ -62,7 +62,7 @@ func TestOlderReconfigurationIsIgnored(t *testing.T) {
 	require.False(t, reconfigure(5, remaining...), "barrier")
 	require.True(t, reconfigure(5, remaining...))
 	require.False(t, reconfigure(4, c.founders...))
-	require.ElementsMatch(t, remaining, group.applied.listMembers())
+	require.ElementsMatch(t, remaining, group.getAppliedState().listMembers())
 }
 
 // The writes during each snapshot exceed the log that is kept for a follower that merely lags.
@@ -82,7 +82,7 @@ func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
 	lastIndex := writeFor(20 * time.Second)
 	group := followers[0].getGroup()
 	require.Equal(t, lastIndex, group.GetAppliedIndex())
-	require.EqualValues(t, 1, group.database.record.Generation, "number of snapshots")
+	require.EqualValues(t, 1, group.getDatabase().record.Generation, "number of snapshots")
 	base, _ := leader.host.store.getLog().GetBounds(leader.getGroup().ID)
 	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
 }

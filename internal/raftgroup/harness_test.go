@@ -130,9 +130,9 @@ type testCluster struct {
 func (c *testCluster) close() {
 	c.Close()
 	for _, host := range c.hosts {
-		for _, group := range host.groups {
-			if !group.database.isRetired() {
-				_ = group.database.db.Close() // It reports the views that were open at the crash.
+		for _, group := range host.ListGroups() {
+			if !group.getDatabase().isRetired() {
+				_ = group.getDatabase().db.Close() // It reports the views that were open at the crash.
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (c *testCluster) close() {
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
 	options.NewMachine = func(group *Group, _ *engine.DB, _ []byte) (Machine, error) {
-		return flushWaitingMachine{buffers: group.host.store.buffers}, nil
+		return flushWaitingMachine{buffers: group.store.buffers}, nil
 	}
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }

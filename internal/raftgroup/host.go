@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -70,18 +70,10 @@ type Options struct {
 
 // Host owns the disk and the Raft groups of a node.
 type Host struct {
-	loop           *eventloop.Loop
-	options        Options
-	store          *diskStore
-	fetcher        snapshotFetcher
-	rebuilder      rebuilder
-	scrubber       scrubber
-	relocator      relocator
-	applyBudget    applyBudget
-	catchUpWindows catchUpWindows
-	inbox          inbox
-	// groups is sorted by shard.
-	groups []*Group
+	loop    *eventloop.Loop
+	options Options
+	store   *diskStore
+	groups  *groupSet
 
 	witness   *witness.Service
 	suspicion suspicion
@@ -95,13 +87,11 @@ type Host struct {
 	// after the last pause.
 	maintenanceTime, resumeTime time.Duration
 
-	manifest       manifest
 	reconciler     reconciler
 	forkArchiver   forkArchiver
 	hasWork        bool
 	lifecycleWakes eventloop.Signal
 	quarantines    quarantineList
-	isDraining     bool
 	onClosed       func()
 }
 
@@ -109,7 +99,6 @@ type Host struct {
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
-	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := assembleHost(loop, options)
 	if err := h.store.space.getAccount().ReleaseBallast(); err != nil {
 		loop.Logger.Warn("cannot delete the ballast file", "error", err)
@@ -121,30 +110,22 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	if err := h.startWitness(); err != nil {
 		return nil, errors.Join(err, h.store.getLog().Close())
 	}
-	h.inbox.registerPeerHandlers()
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
 	eventloop.Handle(loop, h.reconciler.handleDrainQuery)
-	h.inbox.registerAdminHandlers()
-	loop.AddDisconnectListener(func(node domain.NodeID) {
-		for _, group := range h.listActiveGroups() {
-			group.handleDisconnect(node)
-		}
-	})
+	h.groups.registerHandlers()
 	loop.RunEvery(tickInterval, func() {
 		if err := h.store.takeBackgroundError(); err != nil {
 			h.reportError(err)
 		}
-		h.stopDamagedGroups()
+		h.groups.stopDamagedGroups()
 		if h.isVerified {
 			h.store.space.startMeasurement()
 		}
-		for _, group := range h.listActiveGroups() {
-			group.tick()
-		}
+		h.groups.tickGroups()
 	})
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
 	loop.StartTask(h.runLifecycle)
-	loop.StartTask(h.discardOutdatedDatabases)
+	loop.StartTask(h.groups.discardOutdatedDatabases)
 	return h, nil
 }
 
@@ -155,30 +136,31 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.store = newStore(loop, storeOptions{
 		FS: options.FS, Directory: options.Directory, WAL: options.WAL, MaxLogBytes: options.MaxLogBytes, WriteBuffers: options.WriteBuffers,
 		NewPebbleOptions: options.NewPebbleOptions, OpenDetachedMachine: options.OpenDetachedMachine, GetFileIdentity: options.GetFileIdentity,
-	}, h.witness.GetOwnLSN(), h)
-	h.fetcher = snapshotFetcher{loop: loop, store: h.store, bytesPerSecond: options.SnapshotBytesPerSecond}
-	h.fetcher.space = snapshotSpace{loop: loop, store: h.store, shortages: map[domain.ShardID]spaceShortage{}}
-	h.rebuilder = rebuilder{
-		loop: loop, store: h.store, fetcher: &h.fetcher, host: h,
-		suspicion: &h.suspicion, reopened: map[domain.ShardID]replicaRecord{},
-	}
-	h.scrubber = scrubber{
-		loop: loop, interval: options.ScrubInterval, store: h.store, host: h,
-		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
-	}
-	h.inbox = inbox{loop: loop, witness: h.witness, rebuilder: &h.rebuilder, host: h}
+	}, h.witness.GetOwnLSN(), hostCallbacks{h})
+	h.groups = newGroupSet(loop, h.store, setOptions{
+		Owner: hostCallbacks{h}, Guards: &h.suspicion, Witness: h.witness, NewMachine: options.NewMachine, ObserveMessage: options.ObserveMessage,
+		GetCoordinatorLatency: options.GetCoordinatorLatency, ScrubInterval: options.ScrubInterval,
+		SnapshotBytesPerSecond: options.SnapshotBytesPerSecond, SnapshotChunkBytes: options.SnapshotChunkBytes,
+	})
 	h.quarantines = quarantineList{node: loop.ID, files: h.store.files, host: h}
-	h.forkArchiver = forkArchiver{loop: loop, store: h.store, rebuilder: &h.rebuilder, host: h}
+	h.forkArchiver = forkArchiver{loop: loop, store: h.store, groups: h.groups}
 	h.reconciler = reconciler{
-		loop: loop, store: h.store, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
+		loop: loop, store: h.store, groups: h.groups, forkArchiver: &h.forkArchiver,
 		quarantines: &h.quarantines, suspicion: &h.suspicion, host: h,
 	}
-	h.relocator.host, h.applyBudget.limits = h, &loop.Tuning.Replication
-	h.catchUpWindows = catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}}
 	return h
 }
 
-func (h *Host) isDiskVerified() bool { return h.isVerified }
+// hostCallbacks is the Host as its store and its groups see it.
+type hostCallbacks struct{ host *Host }
+
+func (o hostCallbacks) isDiskVerified() bool   { return o.host.isVerified }
+func (o hostCallbacks) hasDiskFailed() bool    { return o.host.diskFailure != nil }
+func (o hostCallbacks) reportDamage(err error) { o.host.reportDamage(err) }
+func (o hostCallbacks) reportError(err error)  { o.host.reportError(err) }
+func (o hostCallbacks) wakeLifecycle()         { o.host.wakeLifecycle() }
+func (o hostCallbacks) stopReplacedReplicas()  { o.host.reconciler.stopReplacedReplicas() }
+func (o hostCallbacks) stopDamagedGroups()     { o.host.groups.stopDamagedGroups() }
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {
@@ -218,28 +200,6 @@ func (h *Host) SetValue(key string, value []byte, done func()) {
 	h.store.addCallback(done)
 }
 
-func (h *Host) findGroupIndex(shard domain.ShardID) (int, bool) {
-	return slices.BinarySearchFunc(h.groups, shard, func(g *Group, shard domain.ShardID) int { return cmp.Compare(g.Shard, shard) })
-}
-
-// FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
-func (h *Host) FindGroup(shard domain.ShardID) *Group {
-	if index, found := h.findGroupIndex(shard); found && h.isVerified {
-		return h.groups[index]
-	}
-	return nil
-}
-
-// ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
-func (h *Host) ListGroups() []*Group { return h.groups }
-
-func (h *Host) listActiveGroups() []*Group {
-	if !h.isVerified {
-		return nil
-	}
-	return h.groups
-}
-
 // reportError handles a storage error. Only a loss in the shared log makes the host replace the disk. Any
 // other error halts the node and leaves its files in place: a full disk may recover, and a defect
 // or an unknown format would fail on every replica alike.
@@ -261,24 +221,6 @@ func (h *Host) reportDamage(err error) {
 	}
 }
 
-// Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
-func (h *Host) Drain(done func()) {
-	h.loop.StartTask(func(task *eventloop.Task) {
-		defer done()
-		h.flushBeforeStop(task)
-		h.isDraining = true
-		for deadline := h.loop.GetTime() + drainTimeout; h.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
-			isLeading := false
-			for _, group := range h.listActiveGroups() {
-				isLeading = group.transferrer.drainLeadership() || isLeading
-			}
-			if !isLeading {
-				return
-			}
-		}
-	})
-}
-
 // Close flushes and closes every database and the log, and then calls done.
 func (h *Host) Close(done func()) {
 	h.onClosed = done
@@ -296,3 +238,25 @@ func (h *Host) IsLowOnSpace() bool { return h.store.space.getUsage().IsLowOnSpac
 
 // ListAlarms returns the node's active and recently resolved alarms, oldest first.
 func (h *Host) ListAlarms() []cluster.Alarm { return h.store.alarms.ListAlarms() }
+
+// FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
+func (h *Host) FindGroup(shard domain.ShardID) *Group { return h.groups.FindGroup(shard) }
+
+// FindLeadingGroup is that of groupSet.
+func (h *Host) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
+	return h.groups.FindLeadingGroup(caller, shard)
+}
+
+// ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
+func (h *Host) ListGroups() []*Group { return h.groups.ListGroups() }
+
+// ListWaitingShards is that of groupSet.
+func (h *Host) ListWaitingShards() []domain.ShardID { return h.groups.ListWaitingShards() }
+
+// GetLogWrites is that of groupSet.
+func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
+	return h.groups.GetLogWrites()
+}
+
+// Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
+func (h *Host) Drain(done func()) { h.groups.Drain(done) }

@@ -8,61 +8,45 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-// inbox passes the messages and requests that a node receives to the addressed groups.
-type inbox struct {
-	loop      *eventloop.Loop
-	witness   *witness.Service
-	rebuilder *rebuilder
-	host      interface {
-		isDiskVerified() bool
-		FindGroup(shard domain.ShardID) *Group
-		FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group
-		refuseAsNotLeader(caller eventloop.Caller, group *Group)
-	}
-}
-
-func (i *inbox) registerPeerHandlers() {
-	eventloop.Handle(i.loop, i.handleDeletionQuery)
-	eventloop.Handle(i.loop, i.handleChecksumRequest)
-	eventloop.Handle(i.loop, i.handleRecordRequest)
-	eventloop.Handle(i.loop, func(_ eventloop.Caller, message *raftMessage) {
+func (s *groupSet) registerPeerHandlers() {
+	eventloop.Handle(s.loop, s.handleDeletionQuery)
+	eventloop.Handle(s.loop, s.handleChecksumRequest)
+	eventloop.Handle(s.loop, s.handleRecordRequest)
+	eventloop.Handle(s.loop, func(_ eventloop.Caller, message *raftMessage) {
 		if message.DataChecksum != 0 && message.DataChecksum != message.computeDataChecksum() {
-			i.loop.Logger.Error("entries were altered on their way from the leader; it will send them again", "shard", message.Shard, "peer", message.From.GetNode())
+			s.loop.Logger.Error("entries were altered on their way from the leader; it will send them again", "shard", message.Shard, "peer", message.From.GetNode())
 			return
 		}
-		if group := i.acceptPeerMessage(&message.peerHeader); group == nil {
-			if i.host.isDiskVerified() {
-				i.rebuilder.offerRebuildSource(message)
-			}
+		if group := s.acceptPeerMessage(&message.peerHeader); group == nil {
+			s.offerRebuildSource(message)
 		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) && group.checkRequiredLog(message) {
 			group.receiveRaftMessage(message)
 		}
 	})
-	eventloop.Handle(i.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := i.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
+	eventloop.Handle(s.loop, func(_ eventloop.Caller, message *confirmMessage) {
+		if group := s.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
-	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *chunkRequest) {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *chunkRequest) {
 		if request.To == 0 {
-			i.handlePositionQuery(caller, request)
-		} else if group := i.acceptPeerMessage(&request.peerHeader); group != nil {
-			group.sender.serveChunk(caller, request, group.database)
+			s.handlePositionQuery(caller, request)
+		} else if group := s.acceptPeerMessage(&request.peerHeader); group != nil {
+			group.sender.serveChunk(caller, request)
 		} else {
-			i.loop.Reply(caller, &chunkReply{IsRefused: true})
+			s.loop.Reply(caller, &chunkReply{IsRefused: true})
 		}
 	})
 }
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
-func (i *inbox) findRecipient(header *peerHeader) *Group {
-	if !i.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
+func (s *groupSet) findRecipient(header *peerHeader) *Group {
+	if !s.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
 		return nil
 	}
-	group := i.host.FindGroup(header.Shard)
+	group := s.FindGroup(header.Shard)
 	if group == nil || group.ID != header.To || group.isStopped || group.forkDetector.isForked {
 		return nil
 	}
@@ -70,11 +54,11 @@ func (i *inbox) findRecipient(header *peerHeader) *Group {
 }
 
 // acceptPeerMessage is findRecipient, and records the contact.
-func (i *inbox) acceptPeerMessage(header *peerHeader) *Group {
-	group := i.findRecipient(header)
+func (s *groupSet) acceptPeerMessage(header *peerHeader) *Group {
+	group := s.findRecipient(header)
 	if group != nil {
 		sender := group.peers.getPeer(header.From)
-		sender.contactTime, sender.disk = i.loop.GetTime(), header.Mark.Disk
+		sender.contactTime, sender.disk = s.loop.GetTime(), header.Mark.Disk
 	}
 	return group
 }
@@ -104,7 +88,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
 		if _, lastIndex := g.store.getLog().GetBounds(g.ID); message.Commit > lastIndex {
-			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			g.set.owner.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
 			return
 		}
 		fallthrough
@@ -122,12 +106,14 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		g.receiver.startFetch(message.From, message.Term)
 		return
 	case raftpb.MsgTimeoutNow:
-		if g.host.isDraining {
+		if g.set.isDraining {
 			return
 		}
 	case raftpb.MsgAppResp:
-		sender.needsSnapshot = sender.needsSnapshot && message.Reject
-		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
+		if !message.Reject {
+			g.sender.recordAcceptedAppend(message.From)
+		}
+		g.set.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.store.requestWrite() // See scheduleAppend.
 		}
@@ -158,5 +144,35 @@ func (g *Group) handleDisconnect(node domain.NodeID) {
 		} else if member == g.leader {
 			g.elector.forgetLeader()
 		}
+	}
+}
+
+func (s *groupSet) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
+	reply := &checksumReply{}
+	if g := s.acceptPeerMessage(&request.peerHeader); g != nil {
+		g.comparer.handleRequest(request, reply)
+	}
+	s.loop.Reply(caller, reply)
+}
+
+func (s *groupSet) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
+	g := s.acceptPeerMessage(&request.peerHeader)
+	if !s.owner.isDiskVerified() {
+		return // The disk may hold the record.
+	} else if g == nil || len(request.Key) == 0 {
+		s.loop.Reply(caller, &recordReply{})
+		return
+	}
+	serveRecord(s.loop, g.store, g, caller, request)
+}
+
+// offerRebuildSource passes on a message whose recipient does not run.
+func (s *groupSet) offerRebuildSource(message *raftMessage) {
+	switch kind := raftpb.MessageType(message.Type); {
+	case !s.owner.isDiskVerified():
+	case kind == raftpb.MsgHeartbeat:
+		s.rebuilder.offerLeader(message.peerHeader)
+	case kind == raftpb.MsgPreVote:
+		s.rebuilder.offerPeer(message.peerHeader, message.LogTerm)
 	}
 }

@@ -124,7 +124,7 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 				}
 				group := leader.getGroup()
 				leader.Run(func() { group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas) })
-				return len(group.applied.Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.applied.Index
+				return len(group.getAppliedState().Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.getAppliedState().Index
 			}
 			c.waitUntil("the promotion is proposed", advanceChange)
 			index := random.IntN(len(c.nodes))
@@ -144,8 +144,10 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 				advanceChange()
 			}
 
-			newest := slices.MaxFunc(c.nodes, func(a, b *testNode) int { return cmp.Compare(a.getGroup().applied.Index, b.getGroup().applied.Index) })
-			running, copied, acknowledged := c.nodes, c.nodes, newest.getGroup().applied
+			newest := slices.MaxFunc(c.nodes, func(a, b *testNode) int {
+				return cmp.Compare(a.getGroup().getAppliedState().Index, b.getGroup().getAppliedState().Index)
+			})
+			running, copied, acknowledged := c.nodes, c.nodes, newest.getGroup().getAppliedState()
 			switch random.IntN(3) {
 			case 0:
 				running, copied = slices.Delete(slices.Clone(running), index, index+1), nil
@@ -160,7 +162,7 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			require.Equal(t, acknowledged.Term, term, "the leader lacks the acknowledged entry %d", acknowledged.Index)
 			c.waitUntil("no voter is suspect", func() bool {
 				return slices.ContainsFunc(running, func(node *testNode) bool {
-					return node.isLeader() && !slices.ContainsFunc(node.getGroup().applied.Voters, func(id domain.ReplicaID) bool {
+					return node.isLeader() && !slices.ContainsFunc(node.getGroup().getAppliedState().Voters, func(id domain.ReplicaID) bool {
 						return c.nodes[id.GetNode()-1].host.suspicion.guards[id] != nil
 					})
 				})

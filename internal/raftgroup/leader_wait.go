@@ -22,10 +22,10 @@ type leaderWaitList struct {
 	waiters []leaderWaiter
 }
 
-func (i *inbox) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
-	group := i.host.FindGroup(request.Shard)
+func (s *groupSet) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
+	group := s.FindGroup(request.Shard)
 	if group == nil || group.leaderWaiters.canReportLeader(request.MinTerm) {
-		i.host.refuseAsNotLeader(caller, group)
+		s.refuseAsNotLeader(caller, group)
 		return
 	}
 	group.leaderWaiters.addWaiter(caller, request.MinTerm)

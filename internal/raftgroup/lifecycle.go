@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -91,10 +90,10 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		var opened *database
 		task.RunInBackground(func() { opened, err = h.store.openDatabase(record) })
 		if isDamage(err) {
-			h.rebuilder.startRebuild(record, err)
+			h.groups.getRebuilder().startRebuild(record, err)
 		} else if err != nil {
 			return err
-		} else if err := h.addGroup(opened); err != nil {
+		} else if err := h.groups.addGroup(opened); err != nil {
 			return err
 		}
 		inUse = append(inUse, record.getDirectoryName())
@@ -108,8 +107,8 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	}
 	h.setVerified(true)
 	h.loop.StartTask(h.fetchCatalogVersion)
-	h.scrubber.task = h.loop.StartTask(h.scrubber.runPasses)
-	for _, group := range h.groups {
+	h.groups.getScrubber().startPasses()
+	for _, group := range h.ListGroups() {
 		group.start()
 	}
 	return nil
@@ -117,61 +116,11 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 
 func (h *Host) stopDisk(task *eventloop.Task) {
 	h.isVerified = false
-	h.scrubber.task.Cancel()
+	h.groups.getScrubber().stopPasses()
 	for _, record := range h.store.listReplicas() {
-		h.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
+		h.groups.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
 	}
 	for h.store.hasRetiringDatabases() || !h.store.suspendIfIdle() {
 		task.Sleep(time.Millisecond)
-	}
-}
-
-// stopReplica ends the group or the rebuild of shard.
-func (h *Host) stopReplica(shard domain.ShardID, policy retention) {
-	if r := h.rebuilder.findRebuild(shard); r != nil {
-		r.stopRebuild()
-	} else if index, found := h.findGroupIndex(shard); found {
-		group := h.groups[index]
-		h.groups = slices.Delete(slices.Clone(h.groups), index, index+1)
-		group.close(policy)
-	}
-}
-
-// stopReplicaForDeletion is stopReplica, but first waits until a diverged database is safe from the deletion.
-func (h *Host) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
-	for h.stopDamagedGroups(); h.rebuilder.findRebuild(shard) != nil && h.rebuilder.findRebuild(shard).isPreserving; {
-		task.Sleep(time.Millisecond)
-	}
-	h.stopReplica(shard, retention{})
-}
-
-func (h *Host) addGroup(opened *database) error {
-	group, err := newGroup(h, opened)
-	if err != nil {
-		h.store.retireDatabase(opened, retention{})
-		if !isDamage(err) {
-			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
-		}
-		h.rebuilder.startRebuild(opened.record, err)
-		return nil
-	}
-	index, _ := h.findGroupIndex(group.Shard)
-	// Callers may be iterating over the old slice.
-	h.groups = slices.Insert(slices.Clone(h.groups), index, group)
-	if h.isVerified {
-		group.start()
-	}
-	h.reconciler.stopReplacedReplicas()
-	return nil
-}
-
-// stopDamagedGroups replaces each group whose database has failed with a rebuild.
-func (h *Host) stopDamagedGroups() {
-	for _, group := range h.groups {
-		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
-			// A diverged database is kept, and must then be complete without the log.
-			h.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
-			h.rebuilder.startRebuild(group.database.record, cause)
-		}
 	}
 }

@@ -19,12 +19,12 @@ const maxWriteDelay = 5 * time.Second
 
 // logTruncator flushes the database of one replica, and releases the entries that nothing needs any more.
 type logTruncator struct {
-	loop         *eventloop.Loop
-	core         *raftCore
-	peers        *peerSet
-	log          *wal.Log
-	store        *diskStore
-	findTransfer func(to domain.ReplicaID) *transfer
+	loop   *eventloop.Loop
+	core   *raftCore
+	peers  *peerSet
+	log    *wal.Log
+	store  *diskStore
+	sender *snapshotSender
 
 	flushedIndex uint64
 	isFlushing   bool
@@ -76,26 +76,27 @@ func (t *logTruncator) flushThrough(index uint64) {
 func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
 	needed, keepBytes := matchIndex, t.store.getLaggingLogBytes()
-	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
-		follower.snapshotIndex, follower.hasExceededLogLimit = 0, false
+	if matchIndex >= max(t.sender.getProgress(id).Index, defaultIndex) {
+		t.sender.releaseLog(id)
+		follower.hasExceededLogLimit = false
 	}
-	if t.isCatchingUp(follower) {
+	if t.isCatchingUp(id) {
 		// Without the entries written during its snapshot, the follower would need the next one at
 		// once, for as long as the load lasts.
-		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, t.getSnapshotLogBytes(follower, t.log.GetSize()))
+		needed, keepBytes = max(needed, t.sender.getProgress(id).Index), max(keepBytes, t.getSnapshotLogBytes(follower, t.log.GetSize()))
 		if baseIndex, lastIndex, isValid := t.retained.getBounds(); isValid && baseIndex <= needed {
 			needed = max(needed, lastIndex)
 		}
 		follower.hasExceededLogLimit = follower.hasExceededLogLimit || t.log.GetRetentionIndex(t.core.ID, keepBytes) > needed
-	} else if transfer := t.findTransfer(id); transfer != nil {
-		needed = max(needed, transfer.index)
+	} else {
+		needed = max(needed, t.sender.getTransferIndex(id))
 	}
 	return max(needed, t.log.GetRetentionIndex(t.core.ID, keepBytes))
 }
 
 // isCatchingUp is true from the start of a follower's snapshot until it has caught up, unless it is silent.
-func (t *logTruncator) isCatchingUp(follower *peer) bool {
-	return follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout
+func (t *logTruncator) isCatchingUp(id domain.ReplicaID) bool {
+	return t.sender.getProgress(id).Index != 0 && t.loop.GetTime()-t.peers.getPeer(id).contactTime < transferTimeout
 }
 
 // updateRetainedLog serves the followers for which the shared log has once been too short.
@@ -103,25 +104,26 @@ func (t *logTruncator) updateRetainedLog() {
 	baseIndex, size := uint64(math.MaxUint64), t.retained.getSize()
 	isStalled := t.shouldDelayWrites(false) && t.loop.GetTime()-t.admissionTime >= maxWriteDelay
 	t.pacingBytes = 0
-	t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		follower := t.peers.getPeer(domain.ReplicaID(id))
-		needed, maxBytes := max(progress.Match, follower.snapshotIndex), t.getSnapshotLogBytes(follower, size)
-		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(follower) || needed < t.retained.getBaseIndex() || size > maxBytes {
+	t.core.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := domain.ReplicaID(raftID)
+		follower := t.peers.getPeer(id)
+		needed, maxBytes := max(progress.Match, t.sender.getProgress(id).Index), t.getSnapshotLogBytes(follower, size)
+		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(id) || needed < t.retained.getBaseIndex() || size > maxBytes {
 			return
 		}
 		if isStalled {
-			t.loop.Logger.Warn("a follower is too slow for the write rate, and will need another snapshot", "shard", t.core.Shard, "node", domain.ReplicaID(id).GetNode())
-			follower.snapshotIndex = 0
+			t.loop.Logger.Warn("a follower is too slow for the write rate, and will need another snapshot", "shard", t.core.Shard, "node", id.GetNode())
+			t.sender.releaseLog(id)
 			return
 		}
 		baseIndex = min(baseIndex, needed)
-		if position := needed + uint64(follower.snapshotBytes); position != follower.catchUpPosition {
+		if position := needed + uint64(t.sender.getProgress(id).AcknowledgedBytes); position != follower.catchUpPosition {
 			follower.catchUpPosition, follower.catchUpTime = position, t.loop.GetTime()
 		}
 		// The writes get their space evenly over the snapshot. A follower that makes no progress delays none.
 		if t.loop.GetTime()-follower.catchUpTime < transferTimeout {
 			const initialShare, finalShare = 0.25, 0.75
-			byteCount := int64(float64(maxBytes)*(initialShare+(finalShare-initialShare)*follower.getSnapshotProgress())) + 1
+			byteCount := int64(float64(maxBytes)*(initialShare+(finalShare-initialShare)*t.sender.getProgress(id).GetFraction())) + 1
 			t.pacingBytes = min(byteCount, cmp.Or(t.pacingBytes, byteCount))
 		}
 	})

@@ -69,7 +69,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	oldDisk, successor := copied.copyDisk(), c.addEmptyNode()
 	c.assignReplicas(successor)
 	c.allowLinksWithin(copied, stale, successor)
-	stale.getGroup().database.isApplyPaused = true
+	stale.getGroup().applier.pausedDatabase = stale.getGroup().getDatabase()
 	for _, change := range []*raftpb.ConfChange{
 		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(domain.NewReplicaID(1, successor.id)))},
 		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(removed.getGroup().ID))},
@@ -87,7 +87,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	stale.forgetOtherDisks() // A power loss takes the marks that it has not stored.
 	c.restartOnCopy(copied, oldDisk)
 	c.RunFor(5 * time.Second)
-	stale.getGroup().database.isApplyPaused = false
+	stale.getGroup().applier.pausedDatabase = nil
 	stale.Run(stale.getGroup().applier.retryApply)
 	(&copiedCluster{testCluster: c, copied: copied, stale: stale}).requireNoLeader()
 }
@@ -107,7 +107,7 @@ func TestLostVoteElectsNoCandidateAmongFiveReplicas(t *testing.T) {
 		return (from == candidate.id || from == copied.id) == (to == candidate.id || to == copied.id)
 	}
 	forceCampaign(candidate, leader)
-	candidate.host.isDraining = true // It starts no further campaign, as if it were paused.
+	candidate.host.groups.isDraining = true // It starts no further campaign, as if it were paused.
 	c.RunFor(50 * time.Millisecond)
 	require.Equal(t, uint64(candidate.getGroup().ID), copied.getGroup().hardState.GetVote())
 

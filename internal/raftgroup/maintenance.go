@@ -2,11 +2,9 @@ package raftgroup
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 const (
@@ -32,40 +30,12 @@ func (h *Host) runMaintenance() {
 		return
 	}
 	h.repairLog()
-	h.fetcher.space.expireShortages()
-	for _, group := range h.groups {
-		if canDetectStall && group.applier.isApplying && now-group.applier.applyTime > stallTimeout {
+	for _, group := range h.ListGroups() {
+		if canDetectStall && group.getApplyAge() > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
 		}
-		group.appender.storeCommitIndex()
-		if group.isStopped || group.receiver.isInstalling {
-			continue
-		}
-		if !h.relocator.isActive {
-			group.truncator.truncateLog()
-		}
-		group.reclaimer.reclaimSpace(group.database, group.applier.applyTime)
 	}
-	h.relocator.relocateEntries()
-}
-
-// flushBeforeStop does most of the work of Close while the replicas still follow their logs. They then have
-// less to fetch after the restart. Each pass flushes what was applied during the previous one.
-func (h *Host) flushBeforeStop(task *eventloop.Task) {
-	const timeout, shortPassDuration = 10 * time.Second, 300 * time.Millisecond
-	deadline := h.loop.GetTime() + timeout
-	for duration := shortPassDuration; duration >= shortPassDuration && h.loop.GetTime() < deadline; {
-		startTime := h.loop.GetTime()
-		for _, group := range h.listActiveGroups() {
-			if !group.isStopped && !group.receiver.isInstalling && !group.truncator.isFlushing && group.applied.Index > group.truncator.flushedIndex {
-				group.truncator.flushThrough(group.applied.Index)
-			}
-		}
-		for h.loop.GetTime() < deadline && slices.ContainsFunc(h.listActiveGroups(), func(group *Group) bool { return group.truncator.isFlushing }) {
-			task.Sleep(5 * time.Millisecond)
-		}
-		duration = h.loop.GetTime() - startTime
-	}
+	h.groups.runMaintenance()
 }
 
 // repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile

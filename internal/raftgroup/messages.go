@@ -134,70 +134,7 @@ func (m *confirmMessage) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*confirmMessage) GetKind() wire.Kind { return 41 }
 
-// chunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
-// Transfer with an empty Cursor.
-//
-// If To is zero, it is a position query for the replica Transfer, and chunkReply.Batch holds a positionReply.
-// That works in format version 3 too, where v0.3.0 refuses it.
-type chunkRequest struct {
-	peerHeader
-	Transfer uint64
-	Cursor   []byte
-	// IsSizeQuery asks only for chunkReply.TotalBytes, and opens no snapshot.
-	IsSizeQuery bool
-}
-
-// Code implements codec.Coder.
-func (m *chunkRequest) Code(c *codec.Codec) {
-	m.peerHeader.Code(c)
-	codec.CodeInt(c, &m.Transfer)
-	c.CodeBytes(&m.Cursor)
-	if c.RequireVersion(codec.Version5, m.IsSizeQuery) {
-		c.CodeBool(&m.IsSizeQuery)
-	}
-}
-
-// GetKind implements wire.Message.
-func (*chunkRequest) GetKind() wire.Kind { return 45 }
-
-// chunkReply holds a Pebble batch. NextCursor is empty after the last chunk.
-type chunkReply struct {
-	IsRefused  bool
-	Batch      []byte
-	NextCursor []byte
-	// Checksum is that of Batch, and Lineage that of the source. Both are zero before format version 4.
-	Checksum uint32
-	Lineage  lineage
-	// TotalBytes is the estimated size of a snapshot. It is zero except in the reply to a size query.
-	TotalBytes int64
-	// IsDisputed is that of the source. It is false before format version 5.
-	IsDisputed bool
-}
-
-// Code implements codec.Coder.
-func (m *chunkReply) Code(c *codec.Codec) {
-	c.CodeBool(&m.IsRefused)
-	c.CodeBytes(&m.Batch)
-	c.CodeBytes(&m.NextCursor)
-	if c.HasVersion(codec.Version4) {
-		codec.CodeInt(c, &m.Checksum)
-		m.Lineage.Code(c)
-	}
-	if c.HasVersion(codec.Version5) {
-		codec.CodeInt(c, &m.TotalBytes)
-		c.CodeBool(&m.IsDisputed)
-	}
-}
-
-// GetKind implements wire.Message.
-func (*chunkReply) GetKind() wire.Kind { return 46 }
-
-// MarkBulk implements wire.BulkMessage.
-func (*chunkReply) MarkBulk() {}
-
 func init() {
 	wire.Register[raftMessage]()
 	wire.Register[confirmMessage]()
-	wire.Register[chunkRequest]()
-	wire.Register[chunkReply]()
 }

@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"errors"
 	"log/slog"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -158,4 +160,16 @@ func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, f
 // Commit writes all changes atomically.
 func (s *OfflineStore) Commit() error {
 	return s.host.store.writePending()
+}
+
+// ReadRequiredLogs returns the committed value of SetRequiredLogs, without the effects of ForbidElections.
+func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) {
+	logs, err := readRequiredLogs(s.host.store)
+	maps.DeleteFunc(logs, func(_ domain.ShardID, log wire.ReplicaLog) bool { return log.LastTerm == math.MaxUint64 })
+	return logs, err
+}
+
+// SetRequiredLogs replaces the requirements of all shards.
+func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {
+	storeRequiredLogs(s.host.store, logs)
 }

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -10,17 +9,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
-// errOutdated is the cause of a rebuild that first deletes the replica's database.
-var errOutdated = errors.New("the database is outdated, and a snapshot fits only in its space")
-
 // discardOutdatedDatabases lets a lagging replica catch up although its disk cannot hold two copies. The replica
 // keeps its log and its votes. The task handles one replica at a time, and runs as long as the host.
-func (h *Host) discardOutdatedDatabases(task *eventloop.Task) {
+func (s *groupSet) discardOutdatedDatabases(task *eventloop.Task) {
 	for ; ; task.Sleep(spaceRetryInterval) {
-		for _, group := range h.listActiveGroups() {
+		for _, group := range s.listActiveGroups() {
 			if group.shouldDiscardDatabase(task) {
 				group.database.recordDamage(errOutdated)
-				h.stopDamagedGroups()
+				s.stopDamagedGroups()
 			}
 		}
 	}
@@ -39,18 +35,18 @@ func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
 
 // isLaggingForSpace is false while the node writes a snapshot, whose installation will return space.
 func (g *Group) isLaggingForSpace() bool {
-	h := g.host
-	if !h.isVerified || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
-		h.fetcher.space.reservationCount > 0 || h.store.hasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
+	s := g.set
+	if !s.owner.isDiskVerified() || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
+		s.fetcher.isFetching() || s.store.hasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
-	return h.store.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.store.space.getUsage().IsNearFloorAppend()
+	return s.store.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || s.store.space.getUsage().IsNearFloorAppend()
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
 // That includes a smaller state if the node receives no entries, which would have deleted the difference.
 func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
-	byteCount, _ := g.host.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
+	byteCount, _ := g.set.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
 	var ownBytes int64
 	if byteCount == 0 || !g.store.awaitDatabase(task, d, func() error {
 		ownBytes = d.db.GetDiskUsage()

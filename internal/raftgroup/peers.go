@@ -19,16 +19,10 @@ type peer struct {
 	contactTime time.Duration
 	disk        domain.DiskID
 	isNearFull  bool
-	// usage is zero unless the peer is near full and format version 5 is active.
+	// usage is zero unless the peer is near full.
 	usage diskspace.Usage
 	// areEntriesWithheld is the last result of Group.shouldWithholdEntries.
 	areEntriesWithheld bool
-	// needsSnapshot is true from the offer of a snapshot until the peer accepts an append. snapshotBytes
-	// is what it has acknowledged of its last transfer.
-	needsSnapshot bool
-	snapshotBytes int64
-	// snapshotTotalBytes is the last answer to its query of a snapshot's size, or zero.
-	snapshotTotalBytes int64
 	// catchUpPosition changes with each acknowledged chunk or entry. It last did at about catchUpTime.
 	catchUpPosition uint64
 	catchUpTime     time.Duration
@@ -36,8 +30,6 @@ type peer struct {
 	matchedTerm uint64
 	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
 	acknowledgedIndex uint64
-	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
-	snapshotIndex uint64
 	// hasExceededLogLimit is true from a truncation of entries that the peer needed after its snapshot, until it has caught up.
 	hasExceededLogLimit bool
 	// The peer has reported no current stall to the leader of healthyTerm since healthyTime.
@@ -76,14 +68,6 @@ func (s *peerSet) getPeer(id domain.ReplicaID) *peer {
 func (s *peerSet) isPeerActive(id domain.ReplicaID) bool {
 	contactTime := s.getPeer(id).contactTime
 	return id == s.core.ID || (contactTime != 0 && s.loop.GetTime()-contactTime < leaderTimeout)
-}
-
-// getSnapshotProgress returns the share of its snapshot that the peer has acknowledged, or 1 if that is unknown.
-func (p *peer) getSnapshotProgress() float64 {
-	if !p.needsSnapshot || p.snapshotBytes >= p.snapshotTotalBytes {
-		return 1
-	}
-	return float64(p.snapshotBytes) / float64(p.snapshotTotalBytes)
 }
 
 // selectDeferral defers the messages that no commit waits for: under load, the next entry or its

@@ -34,8 +34,8 @@ var errForkedCatalog = errors.New("the node has run as the only coordinator on a
 
 // reportRollback implements witnessEnvironment.onRollback.
 func (h *Host) reportRollback(err error, wasUsed bool) {
-	index, hasCatalog := h.findGroupIndex(domain.CatalogShard)
-	if wasUsed && hasCatalog && slices.Equal(h.groups[index].applied.Voters, []domain.ReplicaID{h.groups[index].ID}) {
+	group := h.groups.findOpenGroup(domain.CatalogShard)
+	if wasUsed && group != nil && slices.Equal(group.getAppliedState().Voters, []domain.ReplicaID{group.ID}) {
 		err = fmt.Errorf("%w: %w", err, errForkedCatalog)
 	}
 	h.reportDamage(err)

@@ -85,3 +85,14 @@ func (c *raftCore) step(message *raftpb.Message) {
 	_ = c.raft.Step(message)
 	c.scheduleReady()
 }
+
+// getDatabase returns the replica's database. Installing a snapshot replaces it.
+func (c *raftCore) getDatabase() *database { return c.database }
+
+// getAppliedState returns the state after the last applied entry. The caller must not modify it.
+func (c *raftCore) getAppliedState() *appliedState { return &c.applied }
+
+// reportSnapshotFailure implements snapshotSource. Raft ignores it if the follower has acknowledged the snapshot.
+func (c *raftCore) reportSnapshotFailure(to domain.ReplicaID) {
+	c.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+}

@@ -26,13 +26,13 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
 	}
 	if low > g.truncator.retained.getBaseIndex() {
-		if maxBytes = uint64(g.host.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
+		if maxBytes = uint64(g.set.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
 			return nil, nil
 		}
 	}
 	entries, err := s.readEntries(low, high, maxBytes)
 	if err == nil {
-		g.host.catchUpWindows.recordMessage(recipient, g.Shard, entries)
+		g.set.catchUpWindows.recordMessage(recipient, g.Shard, entries)
 	}
 	return entries, err
 }

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -23,6 +22,23 @@ const (
 	staleSnapshotDelayFactor = 4
 	// snapshotComparisonTimeout bounds the time for which an alarm waits for the comparison of an installed copy.
 	snapshotComparisonTimeout = 2 * time.Second
+)
+
+// errOutdated is the cause of a rebuild that first deletes the replica's database.
+var errOutdated = errors.New("the database is outdated, and a snapshot fits only in its space")
+
+// RebuildState is the progress of one rebuild, which passes through the states in order and ends in RebuildNone.
+type RebuildState int
+
+const (
+	// RebuildNone means that the replica is running or absent.
+	RebuildNone RebuildState = iota
+	// RebuildPreserving lasts until a diverged database has its final name. Other causes skip it.
+	RebuildPreserving
+	// RebuildFetching waits for a source and copies its state.
+	RebuildFetching
+	// RebuildFetched has a complete database, which depends on the entries that the log has now.
+	RebuildFetched
 )
 
 // rebuild replaces the database of a replica with a copy of another replica's state.
@@ -49,35 +65,80 @@ type rebuild struct {
 	staleSource domain.ReplicaID
 	// fetched is the complete copy or the reopened old database, until the lifecycle installs it.
 	fetched *database
-	// isPreserving is true until a diverged database has its final name.
-	isPreserving bool
+	state   RebuildState
+}
+
+// rebuildOwner runs the replicas whose databases a rebuilder replaces.
+type rebuildOwner interface {
+	// wakeLifecycle requests a call of installReplacements.
+	wakeLifecycle()
+	// addGroup starts the replica of opened.
+	addGroup(opened *database) error
+	// requireLogTerm makes the replica id vote only for logs that end in term or later.
+	requireLogTerm(id domain.ReplicaID, term uint64)
+	// acknowledgeCopy tells leader that the local replica of shard has the log through position.
+	acknowledgeCopy(shard domain.ShardID, leader domain.ReplicaID, position wal.Position)
 }
 
 // rebuilder owns the rebuilds of a node.
 type rebuilder struct {
-	loop      *eventloop.Loop
-	store     *diskStore
-	fetcher   *snapshotFetcher
-	suspicion *suspicion
-	host      interface {
-		addGroup(opened *database) error
-		FindGroup(shard domain.ShardID) *Group
-		wakeLifecycle()
-	}
+	loop    *eventloop.Loop
+	store   *diskStore
+	fetcher *snapshotFetcher
+	owner   rebuildOwner
 	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
 	rebuilds []*rebuild
 	// reopened holds the last database of each shard that was reopened after a read error.
 	reopened map[domain.ShardID]replicaRecord
 }
 
+// newRebuilder returns a rebuilder without rebuilds.
+func newRebuilder(loop *eventloop.Loop, store *diskStore, fetcher *snapshotFetcher, owner rebuildOwner) *rebuilder {
+	return &rebuilder{loop: loop, store: store, fetcher: fetcher, owner: owner, reopened: map[domain.ShardID]replicaRecord{}}
+}
+
+// hasRebuilds reports whether any replica is being rebuilt.
+func (b *rebuilder) hasRebuilds() bool { return len(b.rebuilds) > 0 }
+
+// getState returns the state of the rebuild of shard.
+func (b *rebuilder) getState(shard domain.ShardID) RebuildState {
+	if r := b.findRebuild(shard); r != nil {
+		return r.state
+	}
+	return RebuildNone
+}
+
+// cancelRebuild ends the rebuild of shard, if there is one, and leaves the replica's old files.
+func (b *rebuilder) cancelRebuild(shard domain.ShardID) {
+	if r := b.findRebuild(shard); r != nil {
+		r.stopRebuild()
+	}
+}
+
+// installReplacements commits and starts each replica whose state is RebuildFetched.
+func (b *rebuilder) installReplacements(task *eventloop.Task) error {
+	for _, r := range b.rebuilds {
+		if r.state != RebuildFetched {
+			continue
+		}
+		if err := r.installReplacement(task); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startRebuild replaces the database of record, whose replica has stopped because of cause.
 func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
 	if failpoint.IsEnabled("damage-costs-the-disk") {
-		b.host.(*Host).reportDamage(cause)
+		b.store.reportError(errors.Join(errLogRolledBack, cause))
 		return
 	}
 	b.reportCause(record.Shard, cause)
 	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
-	r.isPreserving = errors.Is(cause, errDiverged)
+	if r.state = RebuildFetching; errors.Is(cause, errDiverged) {
+		r.state = RebuildPreserving
+	}
 	r.task, b.rebuilds = b.loop.StartTask(r.fetchReplacement), append(b.rebuilds, r)
 }
 
@@ -101,20 +162,18 @@ func (b *rebuilder) findRebuild(shard domain.ShardID) *rebuild {
 	return nil
 }
 
-// offerRebuildSource takes a message for which no group runs. A database that does not open names no
-// members, but each of them contacts the replica as a leader or as a candidate.
-func (b *rebuilder) offerRebuildSource(message *raftMessage) {
-	r := b.findRebuild(message.Shard)
-	if r == nil || r.id != message.To {
-		return
+// offerLeader makes the sender of header, a leader, the source of its recipient's rebuild. A database that
+// does not open names no members, but each of them contacts the replica as a leader or as a candidate.
+func (b *rebuilder) offerLeader(header peerHeader) {
+	if r := b.findRebuild(header.Shard); r != nil && r.id == header.To {
+		r.source, r.sourceTerm, r.sourceLogTerm = header.From, header.Term, header.Term
 	}
-	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgHeartbeat:
-		r.source, r.sourceTerm, r.sourceLogTerm = message.From, message.Term, message.Term
-	case raftpb.MsgPreVote:
-		if message.From != r.staleSource || r.source == 0 {
-			r.source, r.sourceTerm, r.sourceLogTerm = message.From, anyReplicaTerm, message.LogTerm
-		}
+}
+
+// offerPeer is offerLeader for a sender that does not lead. Its log ends in logTerm, which is zero if unknown.
+func (b *rebuilder) offerPeer(header peerHeader, logTerm uint64) {
+	if r := b.findRebuild(header.Shard); r != nil && r.id == header.To && (header.From != r.staleSource || r.source == 0) {
+		r.source, r.sourceTerm, r.sourceLogTerm = header.From, anyReplicaTerm, logTerm
 	}
 }
 
@@ -124,7 +183,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 	record := *b.store.findReplica(r.shard)
 	if errors.Is(r.cause, errDiverged) {
 		b.store.moveDivergedDatabase(task, record)
-		r.isPreserving = false
+		r.state = RebuildFetching
 	} else if errors.Is(r.cause, errOutdated) {
 		b.store.deleteOutdatedDatabase(task, record)
 	}
@@ -133,7 +192,8 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 		// An incomplete snapshot or an earlier attempt may still use the directory.
 		b.store.waitForRetiredDatabases(task, r.id)
 		if r.fetched = r.reopenDatabase(task); r.fetched != nil {
-			b.host.wakeLifecycle()
+			r.state = RebuildFetched
+			b.owner.wakeLifecycle()
 			return
 		}
 		source, sourceLogTerm, startTime := r.source, r.sourceLogTerm, b.loop.GetTime()
@@ -147,7 +207,8 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 		}
 		if r.isRecentEnough(&fetched.flushed) || r.canCatchUpAfterFork(sourceLogTerm) {
 			r.fetched = fetched
-			b.host.wakeLifecycle()
+			r.state = RebuildFetched
+			b.owner.wakeLifecycle()
 			return
 		}
 		r.staleSource = source
@@ -175,23 +236,13 @@ func (r *rebuild) isRecentEnough(copied *appliedState) bool {
 // That source has the missing entries, but may need this replica to commit them.
 func (r *rebuild) canCatchUpAfterFork(sourceLogTerm uint64) bool {
 	lastLost, _ := r.rebuilder.store.getLog().GetBounds(r.id)
-	return lastLost.Index == 0 && lastLost.Term > 0 && sourceLogTerm > lastLost.Term && r.rebuilder.loop.IsVersionActive(codec.Version4)
+	return lastLost.Index == 0 && lastLost.Term > 0 && sourceLogTerm > lastLost.Term
 }
 
 // guardVotes makes a replica with such a copy vote only for the logs that have a term after the fork.
 func (r *rebuild) guardVotes(copied *appliedState) {
-	b := r.rebuilder
-	lastLost, _ := b.store.getLog().GetBounds(r.id)
-	if lastLost.Index > 0 || lastLost.Term < max(copied.Term, 1) {
-		return
-	}
-	guard := b.suspicion.guards[r.id]
-	if guard == nil {
-		guard = b.suspicion.suspectReplica(r.id)
-		guard.hasBounds = true
-	}
-	if guard.last.Term <= lastLost.Term {
-		guard.last = wal.Position{Term: lastLost.Term + 1}
+	if lastLost, _ := r.rebuilder.store.getLog().GetBounds(r.id); lastLost.Index == 0 && lastLost.Term >= max(copied.Term, 1) {
+		r.rebuilder.owner.requireLogTerm(r.id, lastLost.Term+1)
 	}
 }
 
@@ -199,6 +250,7 @@ func (r *rebuild) guardVotes(copied *appliedState) {
 func (r *rebuild) stopRebuild() {
 	b := r.rebuilder
 	b.rebuilds = slices.DeleteFunc(slices.Clone(b.rebuilds), func(other *rebuild) bool { return other == r })
+	r.state = RebuildNone
 	r.task.Cancel()
 	if r.fetched != nil {
 		b.store.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
@@ -226,12 +278,12 @@ func (r *rebuild) installReplacement(task *eventloop.Task) error {
 	task.Wait(b.store.addCallback)
 	b.loop.Logger.Info("rebuilt replica", "shard", r.shard, "index", position.Index)
 	b.loop.StartTask(func(task *eventloop.Task) { r.resolveAlarms(task, fetched) })
-	if err := errors.Join(b.store.removeDatabases(task, r.id, fetched.record.getDirectoryName()), b.host.addGroup(fetched)); err != nil {
+	if err := errors.Join(b.store.removeDatabases(task, r.id, fetched.record.getDirectoryName()), b.owner.addGroup(fetched)); err != nil {
 		return err
 	}
-	if group := b.host.FindGroup(r.shard); group != nil && r.source != 0 && r.sourceTerm == position.Term {
+	if r.source != 0 && r.sourceTerm == position.Term {
 		// A leader that has truncated its log meanwhile would otherwise send a second copy.
-		group.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(r.source)), Term: new(position.Term), Index: new(position.Index)})
+		b.owner.acknowledgeCopy(r.shard, r.source, position)
 	}
 	return nil
 }

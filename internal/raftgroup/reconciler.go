@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -25,7 +26,7 @@ type replicaSpecification struct {
 type reconciler struct {
 	loop         *eventloop.Loop
 	store        *diskStore
-	rebuilder    *rebuilder
+	groups       *groupSet
 	forkArchiver *forkArchiver
 	quarantines  *quarantineList
 	suspicion    *suspicion
@@ -33,11 +34,6 @@ type reconciler struct {
 		readRecoveries() ([]cluster.Recovery, error)
 		SetValue(key string, value []byte, done func())
 		removeReplica(record replicaRecord)
-		FindGroup(shard domain.ShardID) *Group
-		ListGroups() []*Group
-		addGroup(opened *database) error
-		stopReplica(shard domain.ShardID, policy retention)
-		stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID)
 		isStopping() bool
 		wakeLifecycle()
 	}
@@ -55,13 +51,8 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 			return err
 		}
 	}
-	for _, r := range c.rebuilder.rebuilds {
-		if r.fetched == nil {
-			continue
-		}
-		if err := r.installReplacement(task); err != nil {
-			return err
-		}
+	if err = c.groups.getRebuilder().installReplacements(task); err != nil {
+		return err
 	}
 	if err = c.forkArchiver.preserveForkedReplicas(task); err != nil {
 		return err
@@ -158,14 +149,31 @@ func (c *reconciler) startCreatedReplica(task *eventloop.Task, created *database
 	c.store.addUpdate(created.buildFirstUpdate())
 	task.Wait(c.store.addCallback)
 	c.loop.Logger.Info("created replica", "shard", created.record.Shard, "is_founder", created.flushed.Index > 0)
-	return c.host.addGroup(created)
+	return c.groups.addGroup(created)
 }
 
 func (c *reconciler) deleteReplica(task *eventloop.Task, record replicaRecord) error {
-	c.host.stopReplicaForDeletion(task, record.Shard)
+	c.groups.stopReplicaForDeletion(task, record.Shard)
 	c.host.removeReplica(record)
 	task.Wait(c.store.addCallback)
 	c.loop.Logger.Info("deleted replica", "shard", record.Shard)
 	c.store.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
 	return c.store.removeDatabases(task, record.ID)
 }
+
+// canDeleteReplica reports whether the node's replica of shard, which no longer lists it, is redundant. shard is nil if
+// it has been removed. After a refusal, it schedules another reconciliation.
+func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
+	if shard == nil {
+		return true
+	}
+	if group := c.groups.FindGroup(shard.ID); group == nil || slices.ContainsFunc(shard.ListVoters(), func(voter domain.ReplicaID) bool {
+		return !c.host.isStopping() && group.isRemovalConfirmed(task, voter)
+	}) {
+		return true
+	}
+	c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
+	return false
+}
+
+const deletionRetryInterval = 100 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 
 // reconfigurer proposes the membership changes of a leader.
 type reconfigurer struct {
+	sender             *snapshotSender
 	core               *raftCore
 	peers              *peerSet
 	isDisputed         func() bool
@@ -30,53 +31,34 @@ type reconfigurer struct {
 	requestedVersion uint64
 }
 
-// FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with
-// StatusNotLeader and returns nil.
-func (h *Host) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
-	group := h.FindGroup(shard)
-	if group != nil && group.isLeader {
-		return group
-	}
-	h.refuseAsNotLeader(caller, group)
-	return nil
-}
-
-func (h *Host) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
-	header := wire.Header{Status: wire.StatusNotLeader}
-	if group != nil {
-		header = group.GetHeader(wire.StatusNotLeader)
-	}
-	h.loop.Reply(caller, &wire.Refusal{Header: header})
-}
-
-func (i *inbox) registerAdminHandlers() {
-	eventloop.Handle(i.loop, i.handleLeaderRequest)
-	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
-		if group := i.host.FindGroup(request.Shard); group != nil && !group.isStopped {
-			i.loop.Reply(caller, &wire.AppliedReply{Replica: group.ID, Index: group.applied.Index})
+func (s *groupSet) registerAdminHandlers() {
+	eventloop.Handle(s.loop, s.handleLeaderRequest)
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
+		if group := s.FindGroup(request.Shard); group != nil && !group.isStopped {
+			s.loop.Reply(caller, &wire.AppliedReply{Replica: group.ID, Index: group.applied.Index})
 		} else {
-			i.host.refuseAsNotLeader(caller, nil)
+			s.refuseAsNotLeader(caller, nil)
 		}
 	})
-	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
-		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
-			i.loop.Reply(caller, group.reconfigurer.buildGroupReply())
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
+		if group := s.FindLeadingGroup(caller, request.Shard); group != nil {
+			s.loop.Reply(caller, group.reconfigurer.buildGroupReply())
 		}
 	})
-	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
-		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
+		if group := s.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
-			if reply.IsComplete = request.Node == i.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
+			if reply.IsComplete = request.Node == s.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
 				group.transferrer.transferLeadership(request.Node)
 			}
-			i.loop.Reply(caller, reply)
+			s.loop.Reply(caller, reply)
 		}
 	})
-	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
-		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
+		if group := s.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
 			reply.IsComplete = group.reconfigurer.reconfigure(request, reply.Replicas)
-			i.loop.Reply(caller, reply)
+			s.loop.Reply(caller, reply)
 		}
 	})
 }
@@ -88,7 +70,7 @@ func (r *reconfigurer) buildGroupReply() *wire.GroupReply {
 		reply.Replicas = append(reply.Replicas, wire.ReplicaStatus{
 			ID: replica, IsVoter: kind == raft.ProgressTypePeer,
 			IsActive: r.peers.isPeerActive(replica), IsCaughtUp: r.peers.isCaughtUp(replica, &progress),
-			SnapshotBytes: r.peers.getPeer(replica).snapshotBytes, MatchIndex: progress.Match,
+			SnapshotBytes: r.sender.getProgress(replica).AcknowledgedBytes, MatchIndex: progress.Match,
 		})
 	})
 	return reply

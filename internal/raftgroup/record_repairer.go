@@ -32,7 +32,9 @@ const (
 //
 // ReportRecord and HasRecords are safe on any goroutine. Everything else belongs to the event loop.
 type RecordRepairer struct {
-	group        *Group
+	loop         *eventloop.Loop
+	store        *diskStore
+	replica      checkedReplica
 	database     *database
 	verifyRecord func(key, value []byte) error
 	isRunning    bool
@@ -55,12 +57,23 @@ const (
 	repairFinished
 )
 
-// NewRecordRepairer may only be called by Options.NewMachine. Snapshots and comparisons then pass each
+// NewRecordRepairer returns the repairer of the current database of replica. Snapshots and comparisons then pass each
 // record to verifyRecord, which runs on any goroutine. A record that it can reject must never be rewritten
 // with another value.
-func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *RecordRepairer {
-	g.database.repairer = &RecordRepairer{group: g, database: g.database, verifyRecord: verifyRecord, statesByKey: map[string]repairState{}}
-	return g.database.repairer
+func NewRecordRepairer(loop *eventloop.Loop, store *diskStore, replica checkedReplica, verifyRecord func(key, value []byte) error) *RecordRepairer {
+	r := &RecordRepairer{
+		loop: loop, store: store, replica: replica, database: replica.getDatabase(), verifyRecord: verifyRecord, statesByKey: map[string]repairState{},
+	}
+	r.database.setVerifier(r)
+	return r
+}
+
+// inspectRecord implements recordVerifier. It schedules the repair of an altered record.
+func (r *RecordRepairer) inspectRecord(key, value []byte) (isAltered, isRepairable bool) {
+	if r.verifyRecord(key, value) == nil {
+		return false, false
+	}
+	return true, r.addKey(key) != repairImpossible
 }
 
 // ReportRecord schedules the verification and repair of the record with key.
@@ -107,8 +120,8 @@ func (r *RecordRepairer) StartRepairs() {
 		return
 	}
 	r.isRunning = true
-	r.group.loop.StartTask(func(task *eventloop.Task) {
-		h, d := r.group.host, r.database
+	r.loop.StartTask(func(task *eventloop.Task) {
+		d := r.database
 		if r.isScanDue.Load() && r.scanRecords(task) {
 			r.isScanDue.Store(false)
 		}
@@ -120,13 +133,13 @@ func (r *RecordRepairer) StartRepairs() {
 				hasFailed = hasFailed || state != repairFinished
 			}
 			if r.isFlushDue {
-				r.isFlushDue = !h.store.awaitDatabase(task, d, d.db.Flush)
+				r.isFlushDue = !r.store.awaitDatabase(task, d, d.db.Flush)
 			}
 			if hasFailed {
 				task.Sleep(repairRetryInterval)
 			}
 		}
-		h.store.alarms.resolveAlarms(r.group.Shard, cluster.AlarmAlteredValue)
+		r.store.alarms.resolveAlarms(r.database.record.Shard, cluster.AlarmAlteredValue)
 		r.isRunning = false
 	})
 }
@@ -140,7 +153,7 @@ func (r *RecordRepairer) scanRecords(task *eventloop.Task) bool {
 		cursor, err = view.visitRecords(cursor, recordScanBytes, func(_, _ []byte) error { return nil })
 		return err
 	}
-	for r.group.store.awaitDatabase(task, r.database, scanStep) {
+	for r.store.awaitDatabase(task, r.database, scanStep) {
 		if len(cursor) == 0 {
 			return true
 		}
@@ -158,7 +171,7 @@ func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairSt
 		}
 		return err
 	}
-	if !r.runBetweenEntries(task, inspectRecord) {
+	if !r.replica.runBetweenEntries(task, d, inspectRecord) {
 		return repairPending
 	}
 	if alteration == nil {
@@ -176,7 +189,7 @@ func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairSt
 	}
 	switch {
 	case fetched.intactValue != nil && !failpoint.IsEnabled("altered-value-is-not-repaired"):
-		if r.runBetweenEntries(task, replaceRecord) {
+		if r.replica.runBetweenEntries(task, d, replaceRecord) {
 			return repairFinished
 		}
 	case fetched.isAbsent:
@@ -190,28 +203,10 @@ func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairSt
 
 // raiseAlarm logs only the start of the alarm, since a repair that fails is repeated.
 func (r *RecordRepairer) raiseAlarm(description string) {
-	g := r.group
-	if !g.store.alarms.isActive(g.Shard, cluster.AlarmAlteredValue) {
-		g.loop.Logger.Error("a value is altered; it will be fetched from another replica", "shard", g.Shard, "error", description)
+	if !r.store.alarms.isActive(r.database.record.Shard, cluster.AlarmAlteredValue) {
+		r.loop.Logger.Error("a value is altered; it will be fetched from another replica", "shard", r.database.record.Shard, "error", description)
 	}
-	g.store.alarms.raiseAlarm(g.Shard, cluster.AlarmAlteredValue, description)
-}
-
-// runBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
-func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() error) bool {
-	g := r.group
-	if r.database.isRetired() {
-		return false
-	}
-	r.database.isApplyPaused = true
-	defer func() {
-		r.database.isApplyPaused = false
-		g.applier.startApply(nil)
-	}()
-	for g.applier.isApplying && !r.database.isRetired() {
-		task.Sleep(time.Millisecond)
-	}
-	return g.store.awaitDatabase(task, r.database, work)
+	r.store.alarms.raiseAlarm(r.database.record.Shard, cluster.AlarmAlteredValue, description)
 }
 
 type recordFetchResult struct {
@@ -223,15 +218,12 @@ type recordFetchResult struct {
 
 // fetchRecord asks all members for the record with key, and returns at the first intact value.
 func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFetchResult {
-	g := r.group
-	if !g.loop.IsVersionActive(codec.Version4) {
-		return recordFetchResult{}
-	}
-	members, appliedIndex, lacksRecord := g.applied.listMembers(), g.applied.Index, map[domain.ReplicaID]bool{}
+	members, appliedIndex, lacksRecord := r.replica.getAppliedState().listMembers(), r.replica.getAppliedState().Index, map[domain.ReplicaID]bool{}
 	result := recordFetchResult{hasAllReplies: true}
 	var replies eventloop.Signal
 	for _, member := range members {
-		g.loop.Call(member.GetNode(), &recordRequest{peerHeader: g.outbox.newPeerHeader(member, 0), Key: key}, recordRequestTimeout, func(message wire.Message, _ error) {
+		request := &recordRequest{peerHeader: r.store.newPeerHeader(r.database.record, member, 0), Key: key}
+		r.loop.Call(member.GetNode(), request, recordRequestTimeout, func(message wire.Message, _ error) {
 			reply, ok := message.(*recordReply)
 			lacksRecord[member], result.hasAllReplies = ok && reply.Value == nil && reply.AppliedIndex >= appliedIndex, ok && result.hasAllReplies
 			if ok && reply.Value != nil && r.verifyRecord(key, reply.Value) == nil {
@@ -243,25 +235,19 @@ func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFet
 	for result.intactValue == nil && len(lacksRecord) < len(members) {
 		replies.Wait(task, recordRequestTimeout)
 	}
-	result.isAbsent = g.applied.hasQuorum(func(id domain.ReplicaID) bool { return lacksRecord[id] })
+	result.isAbsent = r.replica.getAppliedState().hasQuorum(func(id domain.ReplicaID) bool { return lacksRecord[id] })
 	return result
 }
 
-func (i *inbox) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
-	g := i.acceptPeerMessage(&request.peerHeader)
-	if !i.host.isDiskVerified() {
-		return // The disk may hold the record.
-	} else if g == nil || len(request.Key) == 0 {
-		i.loop.Reply(caller, &recordReply{})
-		return
-	}
-	reply, db := &recordReply{AppliedIndex: g.applied.Index}, g.database.db
-	g.RunInBackground(func() (err error) {
-		reply.Value, err = engine.ReadValue(db, request.Key)
+// serveRecord answers request from the database of replica.
+func serveRecord(loop *eventloop.Loop, store *diskStore, replica checkedReplica, caller eventloop.Caller, request *recordRequest) {
+	reply, d := &recordReply{AppliedIndex: replica.getAppliedState().Index}, replica.getDatabase()
+	store.useDatabase(d, func() (err error) {
+		reply.Value, err = engine.ReadValue(d.db, request.Key)
 		return err
 	}, func(err error) {
 		if err == nil {
-			i.loop.Reply(caller, reply)
+			loop.Reply(caller, reply)
 		}
 	})
 }

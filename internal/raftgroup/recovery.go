@@ -20,21 +20,12 @@ const recoveriesKey = "replication/recoveries"
 // losslessRevisionKey holds, in decimal, the Recovery.Revision of the last catalog's plan if that has lost no key.
 const losslessRevisionKey = "replication/lossless-revision"
 
-// DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while
-// RequiredLogs keeps a majority of them from electing a leader.
-func (g *Group) DescribeLog() wire.ReplicaLog {
-	if !g.hasRequiredLog() || g.isSuspectWithRequiredLog() {
-		return g.store.describeLog(g.ID, nil)
-	}
-	return g.store.describeLog(g.ID, g.applied.Voters)
-}
-
 // stopReplacedReplicas must run in the same event in which the node learns of a recovery or opens a replica.
 // From then on the node can get revisions that the replaced shard must never close; see cluster.Recovery.
 func (c *reconciler) stopReplacedReplicas() {
-	for _, group := range c.host.ListGroups() {
+	for _, group := range c.groups.ListGroups() {
 		if c.desiredState != nil && c.desiredState.FindRecovery(group.Shard) != nil {
-			c.host.stopReplica(group.Shard, retention{})
+			c.groups.stopReplica(group.Shard, retention{})
 		}
 	}
 }
@@ -58,7 +49,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		if recovery == nil || c.host.isStopping() {
 			continue
 		}
-		c.host.stopReplicaForDeletion(task, listed.Shard)
+		c.groups.stopReplicaForDeletion(task, listed.Shard)
 		task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
 		c.store.waitForRetiredDatabases(task, listed.ID)
 		record := *c.store.findReplica(listed.Shard)

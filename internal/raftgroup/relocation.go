@@ -16,36 +16,36 @@ const maxRelocatedBytes = 32 << 20
 // disk. The log retires its segments in order, so one old entry would retain the writes of all other
 // replicas. The relocator writes such entries again, at the end of the log.
 type relocator struct {
-	host *Host
+	set *groupSet
 	// isActive forbids any other truncation, since the log refuses an append before its base.
 	isActive bool
 }
 
 // relocateEntries handles at most one replica, because it reads the entries on the loop.
 func (r *relocator) relocateEntries() {
-	h := r.host
-	if r.isActive || h.store.getLog().GetSize() <= h.store.getLaggingLogBytes() {
+	s := r.set
+	if r.isActive || s.store.getLog().GetSize() <= s.store.getLaggingLogBytes() {
 		return
 	}
 	r.isActive = true
 	// No write is in progress during a callback. The copies precede the pending updates, which may replace them.
-	h.store.addCallback(func() {
-		for _, record := range h.store.listReplicas() {
+	s.store.addCallback(func() {
+		for _, record := range s.store.listReplicas() {
 			if entries := r.readStalledEntries(record); len(entries) > 0 {
-				h.store.rewriteEntries(record.ID, entries)
+				s.store.rewriteEntries(record.ID, entries)
 				break
 			}
 		}
-		h.store.addCallback(func() { r.isActive = false })
+		s.store.addCallback(func() { r.isActive = false })
 	})
 }
 
 func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
-	h := r.host
-	group, rebuilding := h.FindGroup(record.Shard), h.rebuilder.findRebuild(record.Shard)
+	s := r.set
+	group, rebuilding := s.FindGroup(record.Shard), s.rebuilder.findRebuild(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
-	canArchive := h.isVerified && rebuilding != nil && rebuilding.fetched == nil
-	oldIndex := h.store.getLog().GetRetentionIndex(record.ID, h.store.getLaggingLogBytes())
+	canArchive := s.owner.isDiskVerified() && rebuilding != nil && rebuilding.fetched == nil
+	oldIndex := s.store.getLog().GetRetentionIndex(record.ID, s.store.getLaggingLogBytes())
 	// An entry that is known to be committed is released once it has been applied.
 	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())
 	if (!canArchive && !isStalled) || oldIndex == 0 {
@@ -53,18 +53,18 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	}
 	// A replica with a database has truncated all but its uncommitted entries. One without may have
 	// many, of which any source of a rebuild is likely to lack only the newest.
-	start := h.store.getLog().FindSuffix(record.ID, maxRelocatedBytes)
+	start := s.store.getLog().FindSuffix(record.ID, maxRelocatedBytes)
 	if canArchive {
-		start = h.store.getLog().FindSuffix(record.ID, max(h.store.getMaxLogBytes()/32, 1<<20))
-		h.store.getLog().Archive(record.ID, start-1)
+		start = s.store.getLog().FindSuffix(record.ID, max(s.store.getMaxLogBytes()/32, 1<<20))
+		s.store.getLog().Archive(record.ID, start-1)
 	}
-	base, lastIndex := h.store.getLog().GetBounds(record.ID)
+	base, lastIndex := s.store.getLog().GetBounds(record.ID)
 	if start > base.Index+1 {
 		return nil
 	}
-	entries, err := h.store.getLog().GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
+	entries, err := s.store.getLog().GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
 	if damaged, ok := errors.AsType[*wal.EntryError](err); ok && canArchive {
-		h.store.getLog().Archive(record.ID, damaged.Index)
+		s.store.getLog().Archive(record.ID, damaged.Index)
 	}
 	return entries
 }

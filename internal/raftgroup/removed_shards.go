@@ -97,12 +97,12 @@ func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery
 func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
 	var members []domain.ReplicaID
 	var applied historyPoint
-	if group := c.host.FindGroup(record.Shard); group != nil {
-		if point, isRead := group.forkDetector.readHistoryPoint(task); isRead {
-			members, applied = group.applied.listMembers(), point
+	if group := c.groups.FindGroup(record.Shard); group != nil {
+		if point, isRead := group.readHistoryPoint(task); isRead {
+			members, applied = group.getAppliedState().listMembers(), point
 		}
 	}
-	c.host.stopReplicaForDeletion(task, record.Shard)
+	c.groups.stopReplicaForDeletion(task, record.Shard)
 	task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
 	c.store.waitForRetiredDatabases(task, record.ID)
 	record = *c.store.findReplica(record.Shard)

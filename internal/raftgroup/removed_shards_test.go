@@ -25,7 +25,7 @@ func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testin
 			c.commitEntry(leader, []byte(entry))
 		}
 		c.RunFor(time.Second)
-		return leader.getGroup().applied.Term
+		return leader.getGroup().getAppliedState().Term
 	}
 	removeShard := func(node *testNode) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })

@@ -2,7 +2,6 @@ package raftgroup
 
 import (
 	"encoding/json"
-	"maps"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,34 +22,28 @@ func (l RequiredLogs) ForbidElections(shard domain.ShardID) {
 	l[shard] = wire.ReplicaLog{LastTerm: math.MaxUint64}
 }
 
-func (h *Host) readRequiredLogs() (logs RequiredLogs, err error) {
-	if data := h.GetValue(requiredLogsKey); data != nil {
+// storeRequiredLogs adds logs to the next log write of store.
+func storeRequiredLogs(store *diskStore, logs RequiredLogs) {
+	encoded, _ := json.Marshal(logs) // numbers always encode
+	store.addValue(requiredLogsKey, encoded)
+}
+
+// readRequiredLogs returns the durable requirements of store.
+func readRequiredLogs(store *diskStore) (logs RequiredLogs, err error) {
+	if data := store.GetValue(requiredLogsKey); data != nil {
 		err = json.Unmarshal(data, &logs)
 	}
 	return logs, err
 }
 
-// ReadRequiredLogs returns the committed value of SetRequiredLogs, without the effects of ForbidElections.
-func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) {
-	logs, err := s.host.readRequiredLogs()
-	maps.DeleteFunc(logs, func(_ domain.ShardID, log wire.ReplicaLog) bool { return log.LastTerm == math.MaxUint64 })
-	return logs, err
-}
-
-// SetRequiredLogs replaces the requirements of all shards.
-func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {
-	encoded, _ := json.Marshal(logs) // numbers always encode
-	s.SetValue(requiredLogsKey, encoded)
-}
-
 func (g *Group) hasRequiredLog() bool {
-	logs, err := g.host.readRequiredLogs()
+	logs, err := readRequiredLogs(g.store)
 	return err == nil && wire.CompareLogs(g.store.describeLog(g.ID, nil), logs[g.Shard]) >= 0
 }
 
 // isSuspectWithRequiredLog reports whether the log ends at its requirement, and the replica cannot campaign before all voters have answered.
 func (g *Group) isSuspectWithRequiredLog() bool {
-	logs, _ := g.host.readRequiredLogs() // hasRequiredLog handles the error.
+	logs, _ := readRequiredLogs(g.store) // hasRequiredLog handles the error.
 	required, isRequired := logs[g.Shard]
 	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.store.describeLog(g.ID, nil), required) == 0
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"time"
@@ -18,17 +19,20 @@ const (
 	scrubDelayFactor = 10
 )
 
+// scrubTargets are the replicas of a node.
+type scrubTargets interface {
+	// listComparers returns the comparer of each running replica.
+	listComparers() []*comparer
+	hasRebuilds() bool
+}
+
 // scrubber reads all files of the node, one pass after another, so that damage is repaired while
 // the other replicas are intact. journal/damage.md has its cost.
 type scrubber struct {
 	loop     *eventloop.Loop
 	interval time.Duration
 	store    *diskStore
-	host     interface {
-		ListGroups() []*Group
-		reportError(err error)
-	}
-	hasRebuilds func() bool
+	targets  scrubTargets
 	// task runs from the verification of the disk until its replicas stop.
 	task *eventloop.Task
 	// readBudget paces the passes together with the checksums of all replicas.
@@ -43,6 +47,20 @@ type ScrubStatistics struct {
 	ComparisonCount uint64
 }
 
+// newScrubber returns a stopped scrubber. interval is the shortest time between two passes, and zero selects 30 s.
+func newScrubber(loop *eventloop.Loop, store *diskStore, targets scrubTargets, interval time.Duration) *scrubber {
+	return &scrubber{loop: loop, store: store, targets: targets, interval: cmp.Or(interval, defaultScrubInterval)}
+}
+
+// startPasses scrubs the disk until stopPasses.
+func (s *scrubber) startPasses() { s.task = s.loop.StartTask(s.runPasses) }
+
+// stopPasses cancels the current pass.
+func (s *scrubber) stopPasses() { s.task.Cancel() }
+
+// GetStatistics returns the counters.
+func (s *scrubber) GetStatistics() ScrubStatistics { return s.statistics }
+
 func (s *scrubber) runPasses(task *eventloop.Task) {
 	task.Sleep(s.interval / scrubDelayFactor)
 	var nextComparisonTime time.Duration
@@ -53,9 +71,9 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 			return startTime + max(s.interval, time.Duration(seconds*float64(time.Second)))
 		}
 		shouldCompare := startTime >= nextComparisonTime
-		for _, group := range s.host.ListGroups() {
-			if !failpoint.IsEnabled("no-scrub") && s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
-				group.comparer.requestComparison()
+		for _, target := range s.targets.listComparers() {
+			if !failpoint.IsEnabled("no-scrub") && s.verifyDatabase(task, target.replica.getDatabase()) && (shouldCompare || target.replica.IsDisputed()) {
+				target.requestComparison()
 			}
 		}
 		if shouldCompare {
@@ -126,10 +144,10 @@ func (s *scrubber) verifyLog(task *eventloop.Task) {
 		s.chargeBytes(task, byteCount)
 	}
 	// Archived segments may hold the last copy of entries that a damaged replica needs.
-	if err == nil && !s.hasRebuilds() {
+	if err == nil && !s.targets.hasRebuilds() {
 		task.RunInBackground(func() { err = s.store.removeArchivedSegments() })
 	}
 	if err != nil {
-		s.host.reportError(err)
+		s.store.reportError(err)
 	}
 }

@@ -9,26 +9,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-// A snapshot is pulled. The leader's MsgSnap only invites the follower, which copies a Pebble
-// snapshot chunk by chunk into a new database, flushes it, and then presents it to its own raft.
-// One log write resets the log and switches the manifest to the new database.
-const (
-	chunkTimeout    = 2 * time.Second
-	minChunkTimeout = 400 * time.Millisecond
-	chunkRetryCount = 4
-	// On a link with little bandwidth, the timeout rises to twice the previous call's duration, up to maxChunkTimeout.
-	maxChunkTimeout = transferTimeout - time.Second
-	// offerTimeout and transferTimeout are the silence after which a leader abandons a
-	// follower that has not started, or has started, to fetch.
-	offerTimeout    = 500 * time.Millisecond
-	transferTimeout = 10 * time.Second
-	// While it writes one chunk, a follower keeps its transfer alive for at most maxKeepaliveDuration.
-	keepaliveInterval    = 2 * time.Second
-	maxKeepaliveDuration = 5 * time.Minute
-	// anyReplicaTerm, as the term of a chunkRequest, asks for the state of a replica that need not lead.
-	anyReplicaTerm = 0
-)
-
 // snapshotReceiver is the follower's side of a snapshot.
 type snapshotReceiver struct {
 	loop    *eventloop.Loop

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
@@ -20,6 +19,15 @@ type snapshotFetcher struct {
 	// nextChunkTime is when the throttle allows the next request.
 	nextChunkTime time.Duration
 }
+
+// newSnapshotFetcher returns a fetcher that limits each copy to bytesPerSecond, and all together to twice that.
+func newSnapshotFetcher(loop *eventloop.Loop, store *diskStore, bytesPerSecond int64) *snapshotFetcher {
+	space := snapshotSpace{loop: loop, store: store, shortages: map[domain.ShardID]spaceShortage{}}
+	return &snapshotFetcher{loop: loop, store: store, space: space, bytesPerSecond: bytesPerSecond}
+}
+
+// isFetching reports whether a snapshot is being written.
+func (f *snapshotFetcher) isFetching() bool { return f.space.reservationCount > 0 }
 
 // fetchSnapshot copies the state of source, the leader of term, into a new database. It returns nil
 // after a failure, or if the copy does not fit on the disk.
@@ -46,11 +54,8 @@ func (f *snapshotFetcher) fetchSnapshot(task *eventloop.Task, record replicaReco
 	return nil
 }
 
-// querySize returns the estimated size of a snapshot of source, or zero before format version 5.
+// querySize returns the estimated size of a snapshot of source.
 func (f *snapshotFetcher) querySize(task *eventloop.Task, record replicaRecord, source domain.ReplicaID, term uint64) (byteCount int64, isAnswered bool) {
-	if !f.loop.IsVersionActive(codec.Version5) {
-		return 0, true
-	}
 	client := f.newChunkClient(record, source, term)
 	client.request.IsSizeQuery = true
 	if reply := client.callSource(task); reply != nil {
@@ -105,7 +110,7 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, cl
 	shard, startTime, byteCount := staged.record.Shard, f.loop.GetTime(), int64(0)
 	for {
 		reply := client.callSource(task)
-		if reply == nil || (reply.Checksum != 0 && reply.Checksum != computeEntryChecksum(reply.Batch)) {
+		if reply == nil || reply.Checksum != computeEntryChecksum(reply.Batch) {
 			return false
 		}
 		staged.wasDisputed = reply.IsDisputed

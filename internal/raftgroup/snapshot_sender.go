@@ -5,24 +5,82 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
-// snapshotSender serves the snapshots that other replicas fetch from one group.
+// snapshotSource is the replica whose state a snapshotSender serves.
+type snapshotSource interface {
+	getDatabase() *database
+	getAppliedState() *appliedState
+	leadsTerm(term uint64) bool
+	IsDisputed() bool
+	// reportSnapshotFailure tells Raft that the transfer to the replica to has expired.
+	reportSnapshotFailure(to domain.ReplicaID)
+}
+
+// snapshotSender serves the snapshots that other replicas fetch from one replica.
 type snapshotSender struct {
 	loop       *eventloop.Loop
-	core       *raftCore
-	peers      *peerSet
 	store      *diskStore
+	source     snapshotSource
 	chunkBytes int
-	isDisputed func() bool
 
-	transfers []*transfer
+	transfers    []*transfer
+	progressByID map[domain.ReplicaID]*snapshotProgress
+}
+
+// newSnapshotSender returns a sender whose chunks have about chunkBytes.
+func newSnapshotSender(loop *eventloop.Loop, store *diskStore, source snapshotSource, chunkBytes int) *snapshotSender {
+	return &snapshotSender{loop: loop, store: store, source: source, chunkBytes: chunkBytes, progressByID: map[domain.ReplicaID]*snapshotProgress{}}
+}
+
+// snapshotProgress describes the last snapshot of one recipient. It outlasts the transfer.
+type snapshotProgress struct {
+	// IsNeeded is true from the offer of a snapshot until the recipient accepts an append.
+	IsNeeded bool
+	// Index is at or below the snapshot's index, from the start of the transfer until releaseLog. Otherwise it is zero.
+	Index uint64
+	// AcknowledgedBytes belongs to the last transfer. TotalBytes is the last answer to a size query, or zero.
+	AcknowledgedBytes, TotalBytes int64
+}
+
+// GetFraction returns the share of the snapshot that the recipient has acknowledged, or 1 if that is unknown.
+func (p snapshotProgress) GetFraction() float64 {
+	if !p.IsNeeded || p.AcknowledgedBytes >= p.TotalBytes {
+		return 1
+	}
+	return float64(p.AcknowledgedBytes) / float64(p.TotalBytes)
+}
+
+func (s *snapshotSender) getRecipient(id domain.ReplicaID) *snapshotProgress {
+	if s.progressByID[id] == nil {
+		s.progressByID[id] = &snapshotProgress{}
+	}
+	return s.progressByID[id]
+}
+
+// getProgress returns the progress of the recipient id.
+func (s *snapshotSender) getProgress(id domain.ReplicaID) snapshotProgress {
+	return *s.getRecipient(id)
+}
+
+// recordAcceptedAppend records that the recipient id follows the log.
+func (s *snapshotSender) recordAcceptedAppend(id domain.ReplicaID) {
+	s.getRecipient(id).IsNeeded = false
+}
+
+// releaseLog records that the entries after the snapshot of the recipient id need not be retained.
+func (s *snapshotSender) releaseLog(id domain.ReplicaID) { s.getRecipient(id).Index = 0 }
+
+// getTransferIndex returns the applied index at the start of the offer or the transfer to id, or zero without one.
+func (s *snapshotSender) getTransferIndex(id domain.ReplicaID) uint64 {
+	if t := s.findTransfer(id); t != nil {
+		return t.index
+	}
+	return 0
 }
 
 // transfer is the leader's side of one snapshot.
@@ -64,13 +122,13 @@ func (s *snapshotSender) replaceTransfer(to domain.ReplicaID, next *transfer) {
 		previous.release()
 	}
 	if next != nil {
-		next.to, next.index, next.useCount = to, s.core.GetAppliedIndex(), 1
+		next.to, next.index, next.useCount = to, s.source.getAppliedState().Index, 1
 		s.transfers = append(s.transfers, next)
 	}
 }
 
 func (s *snapshotSender) offerSnapshot(to domain.ReplicaID) {
-	s.peers.getPeer(to).needsSnapshot = true
+	s.getRecipient(to).IsNeeded = true
 	if s.findTransfer(to) == nil {
 		s.replaceTransfer(to, &transfer{deadline: s.loop.GetTime() + offerTimeout})
 	}
@@ -80,37 +138,37 @@ func (s *snapshotSender) expireTransfers() {
 	for _, t := range s.transfers {
 		if s.loop.GetTime() > t.deadline {
 			if s.replaceTransfer(t.to, nil); t.view != nil && !t.isComplete {
-				s.peers.getPeer(t.to).snapshotIndex = 0
+				s.getRecipient(t.to).Index = 0
 			}
-			// Raft ignores this if the follower has acknowledged the snapshot.
-			s.core.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
+			s.source.reportSnapshotFailure(t.to)
 		}
 	}
 }
 
-func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkRequest, source *database) {
+func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkRequest) {
+	source := s.source.getDatabase()
 	if request.IsSizeQuery {
-		s.serveSize(caller, s.peers.getPeer(request.From), source)
+		s.serveSize(caller, s.getRecipient(request.From), source)
 		return
 	}
-	t, recipient := s.findTransfer(request.From), s.peers.getPeer(request.From)
+	t, recipient := s.findTransfer(request.From), s.getRecipient(request.From)
 	if t == nil || t.id != request.Transfer {
 		// A former leader could hold entries that the leader of request.Term lacks.
-		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.core.leadsTerm(request.Term)) {
+		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.source.leadsTerm(request.Term)) {
 			s.loop.Reply(caller, &chunkReply{IsRefused: true})
 			return
 		}
 		t = &transfer{id: request.Transfer, view: source.openView(), database: source}
 		t.database.acquireReference()
 		s.replaceTransfer(request.From, t)
-		recipient.snapshotIndex, recipient.needsSnapshot = t.index, true
+		recipient.Index, recipient.IsNeeded = t.index, true
 	}
 	if bytes.Equal(request.Cursor, t.nextCursor) {
-		recipient.snapshotBytes = t.sentBytes
+		recipient.AcknowledgedBytes = t.sentBytes
 	}
 	t.deadline = s.loop.GetTime() + transferTimeout
 	t.useCount++
-	reply := &chunkReply{Lineage: t.database.getLineage(&s.core.applied), IsDisputed: s.isDisputed()}
+	reply := &chunkReply{Lineage: t.database.getLineage(s.source.getAppliedState()), IsDisputed: s.source.IsDisputed()}
 	s.store.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			s.loop.Reply(caller, reply)
@@ -123,13 +181,13 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 	})
 }
 
-func (s *snapshotSender) serveSize(caller eventloop.Caller, recipient *peer, source *database) {
+func (s *snapshotSender) serveSize(caller eventloop.Caller, recipient *snapshotProgress, source *database) {
 	reply := &chunkReply{}
 	s.store.useDatabase(source, func() error {
 		reply.TotalBytes = source.db.EstimateCopySize()
 		return nil
 	}, func(err error) {
-		reply.IsRefused, recipient.snapshotTotalBytes = err != nil, reply.TotalBytes
+		reply.IsRefused, recipient.TotalBytes = err != nil, reply.TotalBytes
 		s.loop.Reply(caller, reply)
 	})
 }
@@ -138,7 +196,7 @@ func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply
 	var records engine.SetEncoder
 	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, records.AddRecord)
 	reply.Batch, reply.Checksum = records.GetBytes(), computeEntryChecksum(records.GetBytes())
-	if view.hasRepairableRecord.Load() && !failpoint.IsEnabled("altered-value-enters-a-snapshot") {
+	if view.HasRepairableRecord() && !failpoint.IsEnabled("altered-value-enters-a-snapshot") {
 		*reply = chunkReply{IsRefused: true} // The next transfer sees the repaired record.
 	}
 	return err

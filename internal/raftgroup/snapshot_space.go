@@ -94,7 +94,8 @@ func (s *snapshotSpace) reportShortage(shard domain.ShardID, byteCount int64, us
 }
 
 // expireShortages ends the alarms of the replicas that no longer ask for space.
-func (s *snapshotSpace) expireShortages() {
+func (f *snapshotFetcher) expireShortages() {
+	s := &f.space
 	maps.DeleteFunc(s.shortages, func(shard domain.ShardID, shortage spaceShortage) bool {
 		isExpired := s.loop.GetTime()-shortage.attemptTime > shortageLifetime
 		if isExpired {

@@ -103,7 +103,7 @@ func TestSnapshotWaitsUntilItFits(t *testing.T) {
 
 func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
 	c, outdated, other, index := startClusterWithOutdatedNode(t)
-	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().database
+	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().getDatabase()
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 		_, isQuery := message.(*deletionQuery)
 		return !isQuery || to != other.id
@@ -122,7 +122,7 @@ func TestFullNodeDeletesADatabaseOnlyIfTheLeadersIsSmaller(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 1<<20)
 	c.RunFor(5 * maintenanceInterval)
-	oldDatabase := followers[0].getGroup().database
+	oldDatabase := followers[0].getGroup().getDatabase()
 	require.NoError(t, oldDatabase.db.Flush())
 	followers[0].setFreeBytes(300 << 10)
 	c.RunFor(2 * maintenanceInterval)
@@ -289,7 +289,7 @@ func TestReplicaAbandonsACompactionThatDoesNotFit(t *testing.T) {
 		return &engine.Options{DisableAutomaticCompactions: true}
 	}})
 	leader, _ := c.waitForLeader(c.nodes)
-	db := leader.getGroup().database.db
+	db := leader.getGroup().getDatabase().db
 	for range 2 {
 		c.commitRandomBytes(leader, 1<<20)
 		require.NoError(t, db.Flush())

@@ -11,27 +11,40 @@ import (
 // stateView is a replica's state as of one applied entry. Snapshots and checksums see a state only
 // through it. Replicas that have applied the same entries yield the same records.
 type stateView struct {
-	snapshot *engine.Snapshot
-	repairer *RecordRepairer
-	// hasAlteredRecord is true once a visited record has failed its own checksum. hasRepairableRecord
-	// additionally requires that some member may still have the intact record.
+	snapshot                              *engine.Snapshot
+	verifier                              recordVerifier
 	hasAlteredRecord, hasRepairableRecord atomic.Bool
 }
 
 // openView is safe on any goroutine. The caller must keep d open until it closes the view.
 func (d *database) openView() *stateView {
-	return &stateView{snapshot: d.db.NewSnapshot(), repairer: d.repairer}
+	return &stateView{snapshot: d.db.NewSnapshot(), verifier: d.verifier}
 }
 
+// recordVerifier checks the records that a stateView visits.
+type recordVerifier interface {
+	// inspectRecord runs on any goroutine. isRepairable means that a member may have the intact record.
+	inspectRecord(key, value []byte) (isAltered, isRepairable bool)
+}
+
+// setVerifier makes the views that are opened later pass each record to verifier.
+func (d *database) setVerifier(verifier recordVerifier) { d.verifier = verifier }
+
 func (v *stateView) verifyRecord(key, value []byte) {
-	if v.repairer == nil || v.repairer.verifyRecord(key, value) == nil {
+	if v.verifier == nil {
 		return
 	}
-	v.hasAlteredRecord.Store(true)
-	if v.repairer.addKey(key) != repairImpossible {
-		v.hasRepairableRecord.Store(true)
+	if isAltered, isRepairable := v.verifier.inspectRecord(key, value); isAltered {
+		v.hasAlteredRecord.Store(true)
+		v.hasRepairableRecord.CompareAndSwap(false, isRepairable)
 	}
 }
+
+// HasAlteredRecord reports whether a visited record has failed its own checksum.
+func (v *stateView) HasAlteredRecord() bool { return v.hasAlteredRecord.Load() }
+
+// HasRepairableRecord reports whether a member may have an intact copy of such a record.
+func (v *stateView) HasRepairableRecord() bool { return v.hasRepairableRecord.Load() }
 
 func (v *stateView) close() { _ = v.snapshot.Close() } // never fails
 

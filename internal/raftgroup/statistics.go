@@ -33,27 +33,16 @@ func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
 		DiskBytes: uint64(h.store.space.getUsage().TotalBytes), AvailableBytes: uint64(h.store.space.getUsage().FreeBytes),
-		LogWrites: h.store.getWriteDurations(), LogWriteAge: h.store.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
+		LogWrites: h.store.getWriteDurations(), LogWriteAge: h.store.getWriteAge(), Scrub: h.groups.getScrubber().GetStatistics(), Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.
 		statistics.LogBytes = h.store.getLog().GetSize()
 	}
-	for _, g := range h.listActiveGroups() {
+	for _, g := range h.groups.listActiveGroups() {
 		statistics.Groups = append(statistics.Groups, GroupStatistics{
-			Shard: g.Shard, IsLeader: g.isLeader, HasLeader: g.leader != 0,
-			Term: g.GetTerm(), AppliedIndex: g.applied.Index, UnappliedCount: g.GetUnappliedCount(),
+			Shard: g.Shard, IsLeader: g.IsLeader(), HasLeader: g.GetLeader() != 0,
+			Term: g.GetTerm(), AppliedIndex: g.getAppliedState().Index, UnappliedCount: g.GetUnappliedCount(),
 		})
 	}
 	return statistics
-}
-
-// GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
-func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
-	currentAge = h.store.getWriteAge()
-	for _, group := range h.groups {
-		if group.applier.isStalled() {
-			currentAge = max(currentAge, h.loop.GetTime()-group.applier.applyTime)
-		}
-	}
-	return h.store.getWriteDurations(), currentAge
 }

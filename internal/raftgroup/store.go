@@ -202,3 +202,6 @@ const (
 func (s *diskStore) removeArchivedSegments() error {
 	return s.files.removeDirectories(s.files.getStorePath(logName), wal.ArchivePrefix, nil)
 }
+
+// reportError passes on an error that is not confined to one replica.
+func (s *diskStore) reportError(err error) { s.failures.reportError(err) }

@@ -192,3 +192,6 @@ func (h *Host) storeSuspicion() {
 	h.suspicion.unwrittenCount++
 	h.store.addCallback(func() { h.suspicion.unwrittenCount-- })
 }
+
+// findGuard returns the guard of the replica id, or nil.
+func (s *suspicion) findGuard(id domain.ReplicaID) *voteGuard { return s.guards[id] }

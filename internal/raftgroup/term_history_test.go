@@ -18,7 +18,7 @@ func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t 
 		index := c.commitEntry(leader, []byte("missed"))
 		c.waitUntilApplied(followers[1], index)
 		for _, node := range c.nodes {
-			db := node.getGroup().database.db
+			db := node.getGroup().getDatabase().db
 			if isLegacy {
 				batch := db.NewBatch()
 				batch.DeleteRange(encodeTermKey(0), []byte(termKeyPrefix+"\xff"))
@@ -33,6 +33,6 @@ func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t 
 		}
 		c.Filter = nil
 		c.waitUntilApplied(lagging, index)
-		require.Equal(t, isLegacy, lagging.getGroup().database.record.Generation > 0)
+		require.Equal(t, isLegacy, lagging.getGroup().getDatabase().record.Generation > 0)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
-	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // voteGuard keeps a suspect replica from contradicting the votes and acknowledgements that it may have lost.
@@ -28,7 +27,6 @@ type voteGuard struct {
 	term      uint64
 	last      wal.Position
 	hasBounds bool
-	probe     electionProbe
 }
 
 // positionReply answers a suspect replica, inside a chunkReply. See voteGuard.
@@ -120,28 +118,4 @@ func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
 // v.term, it refuses every candidate of that term.
 func (v *voteGuard) isCaughtUp(own wal.Position) bool {
 	return v.hasBounds && own.Term >= v.term && isAsRecent(own, v.last)
-}
-
-// ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.
-func (h *Host) ListWaitingShards() (shards []domain.ShardID) {
-	for _, group := range h.listActiveGroups() {
-		if group.guardDriver.getVoteGuard().isWaiting() {
-			shards = append(shards, group.Shard)
-		}
-	}
-	return shards
-}
-
-// warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
-func (h *Host) warnOfSuspectReplicas() {
-	var absent []domain.NodeID
-	for _, shard := range h.ListWaitingShards() {
-		for _, id := range h.FindGroup(shard).guardDriver.getVoteGuard().listAbsentVoters() {
-			absent = append(absent, id.GetNode())
-		}
-	}
-	if slices.Sort(absent); len(absent) > 0 {
-		h.loop.Logger.Warn(witness.SuspectDiskWarning, "absent", slices.Compact(absent),
-			"reason", "replicas wait for their peers; start the absent nodes, or restart with the flag if they are lost for good", "flag", "--accept-copied-disk="+h.suspicion.ID)
-	}
 }

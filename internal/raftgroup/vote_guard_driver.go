@@ -27,7 +27,7 @@ type voteGuardDriver struct {
 	outbox    *outbox
 	confirmer *confirmer
 	// suspicion owns the guard, which outlasts a rebuild of the replica.
-	suspicion *suspicion
+	suspicion guardRegistry
 	appender  interface {
 		getStoredPosition() wal.Position
 		hasFinalPosition() bool
@@ -35,7 +35,7 @@ type voteGuardDriver struct {
 }
 
 // getVoteGuard returns nil unless the replica is suspect.
-func (d *voteGuardDriver) getVoteGuard() *voteGuard { return d.suspicion.guards[d.core.ID] }
+func (d *voteGuardDriver) getVoteGuard() *voteGuard { return d.suspicion.findGuard(d.core.ID) }
 
 // checkVoteGuard reports whether the replica may receive message.
 func (d *voteGuardDriver) checkVoteGuard(message *raftMessage) bool {
@@ -75,8 +75,6 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 			var answer positionReply
 			if reply, ok := message.(*chunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
 				guard.addAnswer(id, &answer)
-			} else if ok && reply.IsRefused && !d.loop.IsVersionActive(codec.Version4) {
-				d.probeElection(guard, id)
 			}
 		})
 	}
@@ -88,14 +86,14 @@ func (d *voteGuardDriver) buildPositionReply() *positionReply {
 
 // handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
 // A query is no contact, since its sender takes no part in the group yet.
-func (i *inbox) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
+func (s *groupSet) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
 	query.To = domain.ReplicaID(query.Transfer)
-	if group := i.findRecipient(&query.peerHeader); group != nil {
+	if group := s.findRecipient(&query.peerHeader); group != nil {
 		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
-		group.guardDriver.answerPositionQuery(func(reply *positionReply) { i.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
-	} else if i.host.isDiskVerified() {
+		group.guardDriver.answerPositionQuery(func(reply *positionReply) { s.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
+	} else if s.owner.isDiskVerified() {
 		// All peers of a damaged replica may be waiting for its answer, and then send no pre-votes.
-		i.rebuilder.offerRebuildSource(&raftMessage{peerHeader: query.peerHeader, Type: int32(raftpb.MsgPreVote)})
+		s.rebuilder.offerPeer(query.peerHeader, 0)
 	}
 }
 
@@ -123,4 +121,9 @@ func (d *voteGuardDriver) commitEmptyEntry(done func()) {
 			}
 		}
 	})
+}
+
+// listAwaitedVoters returns the voters whose answers the guard of a suspect replica lacks.
+func (g *Group) listAwaitedVoters() []domain.ReplicaID {
+	return g.guardDriver.getVoteGuard().listAbsentVoters()
 }

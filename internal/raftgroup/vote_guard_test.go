@@ -71,7 +71,7 @@ func (c *copiedCluster) requireNoLeader() {
 func (c *copiedCluster) requireEntryOnAllReplicas() {
 	for _, node := range c.nodes {
 		c.waitUntilApplied(node, c.index)
-		value, err := engine.ReadValue(node.getGroup().database.db, fmt.Appendf(nil, "%010d", c.index))
+		value, err := engine.ReadValue(node.getGroup().getDatabase().db, fmt.Appendf(nil, "%010d", c.index))
 		require.NoError(c.t, err)
 		require.Equal(c.t, unwitnessedEntry, string(value))
 	}
@@ -194,10 +194,10 @@ func (c *testCluster) commitMembershipChange(leader *testNode, id domain.Replica
 func promoteAbsentLearner(c *testCluster, leader, follower *testNode) {
 	id := follower.getGroup().ID
 	c.waitUntilApplied(follower, c.commitMembershipChange(leader, id, raftpb.ConfChangeAddLearnerNode))
-	require.Contains(c.t, follower.getGroup().applied.Learners, id)
+	require.Contains(c.t, follower.getGroup().getAppliedState().Learners, id)
 	follower.Crash()
 	c.commitMembershipChange(leader, id, raftpb.ConfChangeAddNode)
-	require.Contains(c.t, leader.getGroup().applied.Voters, id)
+	require.Contains(c.t, leader.getGroup().getAppliedState().Voters, id)
 }
 
 func TestCopiesOfAllNodesElectALeader(t *testing.T) {

@@ -1,0 +1,281 @@
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/witness"
+)
+
+// groupOwner controls the disk on which a groupSet runs.
+type groupOwner interface {
+	// isDiskVerified reports whether the groups may send and receive messages.
+	isDiskVerified() bool
+	// hasDiskFailed is true from reportDamage until the disk has been replaced.
+	hasDiskFailed() bool
+	// reportDamage receives evidence that the shared log has lost writes.
+	reportDamage(err error)
+	// wakeLifecycle requests the installation of rebuilt replicas, and the preservation of forked ones.
+	wakeLifecycle()
+	// stopReplacedReplicas runs in the event that has added a group.
+	stopReplacedReplicas()
+}
+
+// guardRegistry holds the vote guards of a disk, which outlast rebuilds and restarts.
+type guardRegistry interface {
+	findGuard(id domain.ReplicaID) *voteGuard
+	suspectReplica(id domain.ReplicaID) *voteGuard
+	clearReplica(id domain.ReplicaID)
+}
+
+// setOptions configure a groupSet. rafthost.Options describes the fields of the same names.
+type setOptions struct {
+	Owner                  groupOwner
+	Guards                 guardRegistry
+	Witness                *witness.Service
+	NewMachine             func(group *Group, db *engine.DB, seed []byte) (Machine, error)
+	ObserveMessage         func(*Group, *raftpb.Message)
+	GetCoordinatorLatency  func() time.Duration
+	SnapshotBytesPerSecond int64
+	SnapshotChunkBytes     int
+	ScrubInterval          time.Duration
+}
+
+// groupSet holds the running replicas of a node and the limits that they share, and routes messages to them.
+type groupSet struct {
+	loop    *eventloop.Loop
+	store   *diskStore
+	options setOptions
+	owner   groupOwner
+	witness *witness.Service
+
+	fetcher        *snapshotFetcher
+	rebuilder      *rebuilder
+	scrubber       *scrubber
+	relocator      relocator
+	applyBudget    *applyBudget
+	catchUpWindows catchUpWindows
+
+	// groups is sorted by shard. Each change replaces the slice.
+	groups     []*Group
+	isDraining bool
+}
+
+// newGroupSet returns an empty set, which receives no message before registerHandlers.
+func newGroupSet(loop *eventloop.Loop, store *diskStore, options setOptions) *groupSet {
+	s := &groupSet{
+		loop: loop, store: store, options: options, owner: options.Owner, witness: options.Witness,
+		fetcher: newSnapshotFetcher(loop, store, options.SnapshotBytesPerSecond), applyBudget: newApplyBudget(&loop.Tuning.Replication),
+		catchUpWindows: catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}},
+	}
+	s.rebuilder = newRebuilder(loop, store, s.fetcher, integrityAdapter{s})
+	s.scrubber = newScrubber(loop, store, integrityAdapter{s}, options.ScrubInterval)
+	s.relocator.set = s
+	return s
+}
+
+// registerHandlers makes the set receive the messages of peers, gateways and the controller.
+func (s *groupSet) registerHandlers() {
+	s.registerPeerHandlers()
+	s.registerAdminHandlers()
+	s.loop.AddDisconnectListener(func(node domain.NodeID) {
+		for _, group := range s.listActiveGroups() {
+			group.handleDisconnect(node)
+		}
+	})
+}
+
+// tickGroups must run every tickInterval.
+func (s *groupSet) tickGroups() {
+	for _, group := range s.listActiveGroups() {
+		group.tick()
+	}
+}
+
+// runMaintenance truncates the logs and compacts the databases. It requires a verified disk.
+func (s *groupSet) runMaintenance() {
+	s.fetcher.expireShortages()
+	for _, group := range s.groups {
+		group.appender.storeCommitIndex()
+		if group.isStopped || group.receiver.isInstalling {
+			continue
+		}
+		if !s.relocator.isActive {
+			group.truncator.truncateLog()
+		}
+		group.reclaimer.reclaimSpace(group.database, group.applier.applyTime)
+	}
+	s.relocator.relocateEntries()
+}
+
+// getRebuilder returns the rebuilder of the set's damaged replicas.
+func (s *groupSet) getRebuilder() *rebuilder { return s.rebuilder }
+
+// getScrubber returns the scrubber of the set's replicas.
+func (s *groupSet) getScrubber() *scrubber { return s.scrubber }
+
+// findOpenGroup is FindGroup, also while the disk is unverified.
+func (s *groupSet) findOpenGroup(shard domain.ShardID) *Group {
+	if index, found := s.findGroupIndex(shard); found {
+		return s.groups[index]
+	}
+	return nil
+}
+
+func (s *groupSet) findGroupIndex(shard domain.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(s.groups, shard, func(g *Group, shard domain.ShardID) int { return cmp.Compare(g.Shard, shard) })
+}
+
+// FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
+func (s *groupSet) FindGroup(shard domain.ShardID) *Group {
+	if index, found := s.findGroupIndex(shard); found && s.owner.isDiskVerified() {
+		return s.groups[index]
+	}
+	return nil
+}
+
+// ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
+func (s *groupSet) ListGroups() []*Group { return s.groups }
+
+func (s *groupSet) listActiveGroups() []*Group {
+	if !s.owner.isDiskVerified() {
+		return nil
+	}
+	return s.groups
+}
+
+// Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
+func (s *groupSet) Drain(done func()) {
+	s.loop.StartTask(func(task *eventloop.Task) {
+		defer done()
+		s.flushBeforeStop(task)
+		s.isDraining = true
+		for deadline := s.loop.GetTime() + drainTimeout; s.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
+			isLeading := false
+			for _, group := range s.listActiveGroups() {
+				isLeading = group.transferrer.drainLeadership() || isLeading
+			}
+			if !isLeading {
+				return
+			}
+		}
+	})
+}
+
+// stopReplica ends the group or the rebuild of shard.
+func (s *groupSet) stopReplica(shard domain.ShardID, policy retention) {
+	s.rebuilder.cancelRebuild(shard)
+	if index, found := s.findGroupIndex(shard); found {
+		group := s.groups[index]
+		s.groups = slices.Delete(slices.Clone(s.groups), index, index+1)
+		group.close(policy)
+	}
+}
+
+// stopReplicaForDeletion is stopReplica, but first waits until a diverged database is safe from the deletion.
+func (s *groupSet) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
+	for s.stopDamagedGroups(); s.rebuilder.getState(shard) == RebuildPreserving; {
+		task.Sleep(time.Millisecond)
+	}
+	s.stopReplica(shard, retention{})
+}
+
+func (s *groupSet) addGroup(opened *database) error {
+	group, err := newGroup(s, opened)
+	if err != nil {
+		s.store.retireDatabase(opened, retention{})
+		if !isDamage(err) {
+			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
+		}
+		s.rebuilder.startRebuild(opened.record, err)
+		return nil
+	}
+	index, _ := s.findGroupIndex(group.Shard)
+	// Callers may be iterating over the old slice.
+	s.groups = slices.Insert(slices.Clone(s.groups), index, group)
+	if s.owner.isDiskVerified() {
+		group.start()
+	}
+	s.owner.stopReplacedReplicas()
+	return nil
+}
+
+// stopDamagedGroups replaces each group whose database has failed with a rebuild.
+func (s *groupSet) stopDamagedGroups() {
+	for _, group := range s.groups {
+		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
+			// A diverged database is kept, and must then be complete without the log.
+			s.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
+			s.rebuilder.startRebuild(group.database.record, cause)
+		}
+	}
+}
+
+// flushBeforeStop does most of the work of Close while the replicas still follow their logs. They then have
+// less to fetch after the restart. Each pass flushes what was applied during the previous one.
+func (s *groupSet) flushBeforeStop(task *eventloop.Task) {
+	const timeout, shortPassDuration = 10 * time.Second, 300 * time.Millisecond
+	deadline := s.loop.GetTime() + timeout
+	for duration := shortPassDuration; duration >= shortPassDuration && s.loop.GetTime() < deadline; {
+		startTime := s.loop.GetTime()
+		for _, group := range s.listActiveGroups() {
+			if !group.isStopped && !group.receiver.isInstalling && !group.truncator.isFlushing && group.applied.Index > group.truncator.flushedIndex {
+				group.truncator.flushThrough(group.applied.Index)
+			}
+		}
+		for s.loop.GetTime() < deadline && slices.ContainsFunc(s.listActiveGroups(), func(group *Group) bool { return group.truncator.isFlushing }) {
+			task.Sleep(5 * time.Millisecond)
+		}
+		duration = s.loop.GetTime() - startTime
+	}
+}
+
+// GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
+func (s *groupSet) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
+	currentAge = s.store.getWriteAge()
+	for _, group := range s.groups {
+		if group.applier.isStalled() {
+			currentAge = max(currentAge, s.loop.GetTime()-group.applier.applyTime)
+		}
+	}
+	return s.store.getWriteDurations(), currentAge
+}
+
+// FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with
+// StatusNotLeader and returns nil.
+func (s *groupSet) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
+	group := s.FindGroup(shard)
+	if group != nil && group.isLeader {
+		return group
+	}
+	s.refuseAsNotLeader(caller, group)
+	return nil
+}
+
+func (s *groupSet) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
+	header := wire.Header{Status: wire.StatusNotLeader}
+	if group != nil {
+		header = group.GetHeader(wire.StatusNotLeader)
+	}
+	s.loop.Reply(caller, &wire.Refusal{Header: header})
+}
+
+// ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.
+func (s *groupSet) ListWaitingShards() (shards []domain.ShardID) {
+	for _, group := range s.listActiveGroups() {
+		if group.guardDriver.getVoteGuard().isWaiting() {
+			shards = append(shards, group.Shard)
+		}
+	}
+	return shards
+}

@@ -1,0 +1,39 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// integrityAdapter presents a groupSet to its rebuilder and its scrubber.
+type integrityAdapter struct{ *groupSet }
+
+func (a integrityAdapter) wakeLifecycle() { a.owner.wakeLifecycle() }
+
+func (a integrityAdapter) hasRebuilds() bool { return a.rebuilder.hasRebuilds() }
+
+func (a integrityAdapter) listComparers() (comparers []*comparer) {
+	for _, group := range a.groups {
+		comparers = append(comparers, group.comparer)
+	}
+	return comparers
+}
+
+func (a integrityAdapter) requireLogTerm(id domain.ReplicaID, term uint64) {
+	guard := a.options.Guards.findGuard(id)
+	if guard == nil {
+		guard = a.options.Guards.suspectReplica(id)
+		guard.hasBounds = true
+	}
+	if guard.last.Term < term {
+		guard.last = wal.Position{Term: term}
+	}
+}
+
+func (a integrityAdapter) acknowledgeCopy(shard domain.ShardID, leader domain.ReplicaID, position wal.Position) {
+	if group := a.FindGroup(shard); group != nil {
+		group.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(leader)), Term: &position.Term, Index: &position.Index})
+	}
+}
