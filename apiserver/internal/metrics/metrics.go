@@ -8,7 +8,7 @@ import (
 
 const namespace = "kshard_apiserver"
 
-// docs/kshard-apiserver.md lists these metrics.
+// The API server serves these metrics at /metrics.
 var (
 	Watchers       = registerGauge("watchers", "Client watches by state.", "resource", "state")
 	Feeds          = registerGauge("feeds", "Store watches that client watches share.", "resource")
