@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
-	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
@@ -65,6 +65,7 @@ func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, argumen
 		if err != nil {
 			return err
 		}
+		disk.Time = time.Now()
 		return errors.Join(run(disk, arguments), lock.Close())
 	}
 	return command
@@ -99,7 +100,7 @@ func newCatalogPlanCommand() *cobra.Command {
 	clusterFile := command.Flags().String("cluster-file", "", "the cluster's YAML file")
 	outputPath := command.Flags().String("output", "", "the plan's file, which must not hold anything else")
 	confirmation := command.Flags().String("confirm", "", confirmHelp)
-	minRevision := command.Flags().Int64("min-revision", 0, "also continue above this revision")
+	minRevision := command.Flags().Int64("min-revision", 0, minRevisionHelp)
 	markRequired(command, "cluster-file", "output")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		now := time.Now()
@@ -116,14 +117,9 @@ func newCatalogPlanCommand() *cobra.Command {
 		if err := checkConfirmation(*confirmation, plan.Confirmation); err != nil {
 			return err
 		}
+		time.Sleep(time.Until(now.Add(cluster.FloorDelay))) // No node may serve the plan's revisions earlier.
 		if err := writeCatalogPlan(*outputPath, plan); err != nil {
 			return err
-		}
-		state := &plan.State
-		if err := floorlog.AppendRecord(floorlog.Record{
-			ClusterIDs: append([]uint64{state.ClusterID}, state.FormerClusterIDs...), Floor: state.Sequencer.Base, Time: now, FormatVersion: state.FormatVersion,
-		}); err != nil {
-			command.PrintErrf("warning: %v\n", err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "done: apply %q on each of the %d inspected nodes\n", *outputPath, len(paths))
 		return nil
@@ -132,17 +128,14 @@ func newCatalogPlanCommand() *cobra.Command {
 }
 
 // writeCatalogPlan replaces no file: each plan has its own cluster ID, and some disks may already have that of an earlier one.
-// If it keeps the file, it stores that plan in plan.
+// Nor does it report an earlier plan as its result, since another cluster may have passed that plan's revisions.
 func writeCatalogPlan(path string, plan *recovery.Plan) error {
-	var existing recovery.Plan
-	if readJSONFile(path, &existing) == nil && existing.Verify() == nil && existing.Confirmation == plan.Confirmation {
-		if floorlog.IsSuperseded(existing.State.ClusterID, existing.State.FormerClusterIDs) {
-			return fmt.Errorf("the plan in %q would reuse the revisions of a later restore or recovery; pass another --output, and apply the new plan on all nodes", path)
-		}
-		*plan = existing
-		return nil
-	}
 	checkAbsence := func() error {
+		var existing recovery.Plan
+		if readJSONFile(path, &existing) == nil && existing.Verify() == nil && existing.Confirmation == plan.Confirmation {
+			return fmt.Errorf("%q already holds a complete plan for these reports. Apply it if no other cluster has served the clients since it was written; "+
+				"otherwise pass another --output, and apply the new plan on all nodes", path)
+		}
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%q exists and is not the plan for these reports; pass another --output, and apply the new plan on all nodes", path)
 		}
@@ -168,13 +161,6 @@ func buildCatalogPlan(command *cobra.Command, clusterFile string, reportPaths []
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
-	}
-	var clusterIDs []uint64
-	for _, report := range reports {
-		clusterIDs = append(clusterIDs, report.ClusterID, report.PlannedClusterID)
-	}
-	if options.MinFloor, err = floorlog.ReadFloor(clusterIDs, now); err != nil {
-		command.PrintErrf("warning: %v\n", err)
 	}
 	return recovery.BuildPlan(reports, options)
 }

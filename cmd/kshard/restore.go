@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,11 +13,14 @@ import (
 
 func init() { addCommand(newRestoreCommand) }
 
+const minRevisionHelp = "a revision that no client's exceeds; continue above it, and do not check the clocks"
+
 type restoreFlags struct {
 	*connectionFlags
-	isVerifyOnly, isToEtcd, allowsLowerRevisions, allowsPartial bool
-	minRevision                                                 int64
-	merge                                                       *mergeFlags
+	isVerifyOnly, isToEtcd, allowsPartial bool
+	bumpValidity                          time.Duration
+	minRevision                           int64
+	merge                                 *mergeFlags
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -24,7 +28,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore (PATH | --abort)",
 		Short: "Load a backup into an empty cluster or etcd, or a part of it into a cluster in use",
 		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
-remaining TTLs, new revisions start far above the old cluster's, and old watches and continue
+remaining TTLs, new revisions start above all earlier clusters', and old watches and continue
 tokens expire. A damaged backup or a cluster that holds keys is refused with nothing changed.
 
 Stop the API servers first: the cluster refuses clients until the restore has finished. An
@@ -43,14 +47,15 @@ owners, and would delete their restored dependents.`,
 	}
 	flags, isAbort := &restoreFlags{connectionFlags: addConnectionFlags(command)}, addAbortFlag(command)
 	command.Flags().BoolVar(&flags.isVerifyOnly, "verify-only", false, "check the whole file, and contact no cluster")
-	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, "also continue above this revision")
+	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, minRevisionHelp)
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
-	command.Flags().BoolVar(&flags.allowsLowerRevisions, "allow-lower-revisions", false, "with --to-etcd, accept an etcd whose revision has not been raised")
+	command.Flags().DurationVar(&flags.bumpValidity, "bump-validity", 5*time.Minute, "with --to-etcd, the time that you need to recreate etcd with the printed --bump-revision; the load ends no earlier")
 	command.Flags().BoolVar(&flags.allowsPartial, "allow-partial", false, "load a backup that has skipped unreachable shards")
 	flags.addAcceptFlag(command)
 	flags.merge = addMergeFlags(command)
 	for _, selector := range []string{"namespace", "prefix"} {
-		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision", selector)
+		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", selector)
+		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "min-revision", selector)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := flags.merge.parseSelection(); err != nil {
@@ -59,8 +64,10 @@ owners, and would delete their restored dependents.`,
 		switch {
 		case *isAbort == (len(arguments) == 1):
 			return errors.New("pass either the PATH of a backup or --abort")
-		case flags.allowsLowerRevisions && !flags.isToEtcd:
-			return errors.New("--allow-lower-revisions needs --to-etcd")
+		case command.Flags().Changed("bump-validity") && !flags.isToEtcd:
+			return errors.New("--bump-validity needs --to-etcd")
+		case flags.bumpValidity <= 0 || flags.bumpValidity > transfer.MaxBumpValidity:
+			return fmt.Errorf("--bump-validity is %v, but must be positive and at most %v", flags.bumpValidity, transfer.MaxBumpValidity)
 		case *isAbort:
 			return flags.runAbort(command)
 		}
@@ -90,7 +97,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 			return err
 		}
 		defer etcd.Close()
-		result, err := etcd.LoadFile(ctx, file, f.allowsLowerRevisions, reporter)
+		result, err := etcd.LoadFile(ctx, file, transfer.LoadOptions{MinRevision: domain.Revision(f.minRevision), BumpValidity: f.bumpValidity}, reporter)
 		return reporter.printResult("loaded", result, err)
 	}
 	cluster, err := f.connectCluster(ctx)

@@ -4,6 +4,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Summary is what a replica knows about the catalog.
@@ -11,6 +12,8 @@ type Summary struct {
 	// OwnedSpans are part of StoredSpans, which also has the complete copy of an incoming move.
 	OwnedSpans  []keyspace.Span `json:"owned_spans"`
 	StoredSpans []keyspace.Span `json:"stored_spans"`
+	// SealedSpans are the OwnedSpans that refuse the writes of a fill.
+	SealedSpans []keyspace.Span `json:"sealed_spans,omitempty"`
 	// LastMove is the last move that the shard took part in. IsMoving is true until it has finished that part.
 	LastMove domain.MoveID `json:"last_move"`
 	IsMoving bool          `json:"is_moving"`
@@ -45,6 +48,9 @@ func (m *DetachedMachine) SummarizeState() Summary {
 	}
 	for _, owned := range s.Spans {
 		summary.OwnedSpans, summary.CatalogVersion = append(summary.OwnedSpans, owned.Span), max(summary.CatalogVersion, owned.RoutingVersion)
+		if owned.RoutingVersion > wire.FillRoutingVersion {
+			summary.SealedSpans = append(summary.SealedSpans, owned.Span)
+		}
 	}
 	return summary
 }

@@ -34,12 +34,17 @@ func (w *lossyWorkload) runWithPowerLoss(task *eventloop.Task, m *machine, step 
 			}
 			return nil
 		}))
-		if err := step(recovery.Disk{Node: m.ID, FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random, BootRecord: &m.bootRecord}); err != nil {
+		if err := step(recovery.Disk{Node: m.ID, Time: w.readSkewedClock(), FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random, BootRecord: &m.bootRecord}); err != nil {
 			w.failTask(task, ruleRecovery, "node %d: %v", m.ID, err)
 		}
 		images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
 		m.fs, images = images[int(w.random.Float64()*float64(len(images)))], nil
 	}
+}
+
+// readSkewedClock returns the time of a machine whose clock is at either end of the tolerance.
+func (w *lossyWorkload) readSkewedClock() time.Time {
+	return w.world.GetWallTime().Add(drawElement(w.random, -cluster.ClockTolerance/2, cluster.ClockTolerance/2))
 }
 
 func (w *lossyWorkload) buildPlan(task *eventloop.Task, machines []*machine) *recovery.Plan {
@@ -51,10 +56,15 @@ func (w *lossyWorkload) buildPlan(task *eventloop.Task, machines []*machine) *re
 		})
 	}
 	options := w.buildNodeOptions(nil)
-	plan, err := recovery.BuildPlan(reports, recovery.Options{Nodes: options.Nodes, KeyPrefix: options.KeyPrefix, Settings: options.Settings, ClusterID: w.random.Uint64()>>11 | 1})
+	plan, err := recovery.BuildPlan(reports, recovery.Options{
+		Nodes: options.Nodes, KeyPrefix: options.KeyPrefix, Settings: options.Settings, ClusterID: w.random.Uint64()>>11 | 1, Time: w.readSkewedClock(),
+	})
 	if err != nil {
 		w.failTask(task, ruleRecovery, "build the plan: %v", err)
+	} else if plan.State.Sequencer.Base <= w.floor {
+		w.failTask(task, ruleRecovery, "the plan continues above revision %d, but clients have seen %d", plan.State.Sequencer.Base, w.floor)
 	}
+	task.Sleep(cluster.FloorDelay)
 	return plan
 }
 

@@ -168,10 +168,10 @@ func listCommandTrials(t *testing.T) map[string]func(*testing.T) commandTrial {
 		return prepareLoadTrial(t, createTrialPods(t, harness.NewClient(t, []string{etcd})), true, "import", "--source-endpoints", etcd, "--quiet-period=1s")
 	}
 	trials["export"] = func(t *testing.T) commandTrial {
-		etcd := harness.StartEtcd(t)
+		etcd := startLoadTarget(t)
 		client := harness.NewClient(t, []string{etcd})
 		return commandTrial{
-			endpoint: etcd, arguments: []string{"restore", backupPath, "--to-etcd", "--allow-lower-revisions"},
+			endpoint: etcd, arguments: []string{"restore", backupPath, "--to-etcd", minRevisionFlag},
 			prepareRepeat: func() { resetEtcd(t, client) }, verifyAndRevert: func() { verifyAndDeleteObjects(t, client, saved, false) },
 		}
 	}

@@ -54,9 +54,9 @@ func newRandomValue() string {
 
 func TestExportLoadsObjectNearSizeLimit(t *testing.T) {
 	t.Parallel()
-	endpoint, cluster, path := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), filepath.Join(t.TempDir(), "test.backup")
+	endpoint, cluster, path := startLoadTarget(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), filepath.Join(t.TempDir(), "test.backup")
 	putValue(t, harness.NewClient(t, cluster.Endpoints), getPodKey(0), strings.Repeat("v", 3<<19-len(getPodKey(0))-30))
 	cluster.RequireSubcommand(t, "backup", path)
-	require.Zero(t, startSubcommand(t, []string{endpoint}, "restore", path, "--to-etcd", "--allow-lower-revisions").WaitForExit(t))
+	require.Zero(t, startSubcommand(t, []string{endpoint}, "restore", path, "--to-etcd", minRevisionFlag).WaitForExit(t))
 	require.Len(t, listObjects(t, harness.NewClient(t, []string{endpoint}), 0), 1)
 }

@@ -1,8 +1,6 @@
 package migration
 
 import (
-	"fmt"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,29 +40,4 @@ func TestImportKeepsHistoryAtSkippedRevisionsAfterItsMoves(t *testing.T) {
 	require.Zero(t, running.WaitForExit(t))
 	response := <-harness.NewClient(t, cluster.Endpoints).Watch(harness.NewContext(t), eventKey, clientv3.WithRev(revision))
 	knownissue.ExpectFailure(t, response.Err(), "has been compacted")
-}
-
-func TestRestoreAfterARoundTripThroughEtcdRaisesTheRevisions(t *testing.T) {
-	t.Parallel()
-	requireCommand := func(endpoints []string, arguments ...string) {
-		require.Zero(t, startSubcommand(t, endpoints, arguments...).WaitForExit(t))
-	}
-	restoreAndPut := func(path string) (revision int64) {
-		cluster := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
-		requireCommand(cluster.Endpoints, "restore", path)
-		return putValue(t, harness.NewClient(t, cluster.Endpoints), eventKey, "event")
-	}
-	firstPath, secondPath := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
-	requireCommand(harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}).Endpoints, "backup", firstPath)
-	endpoint, imported := createBumpedEtcd(t, firstPath), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
-	requireCommand([]string{endpoint}, "restore", firstPath, "--to-etcd")
-	running := startImport(t, imported, endpoint)
-	running.requestCutover(t)
-	require.Zero(t, running.WaitForExit(t))
-	requireCommand(imported.Endpoints, "backup", secondPath)
-	var violation error
-	if earlier, later := restoreAndPut(secondPath), restoreAndPut(firstPath); later <= earlier {
-		violation = fmt.Errorf("the revision has fallen from %d to %d", earlier, later)
-	}
-	knownissue.ExpectFailure(t, violation, "the revision has fallen")
 }

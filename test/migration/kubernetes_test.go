@@ -76,7 +76,7 @@ func scaleDeployment(t *testing.T, server *kube.APIServer, informer *podInformer
 // createBumpedEtcd follows the instructions of `kshard restore --to-etcd`.
 func createBumpedEtcd(t *testing.T, backupPath string) (endpoint string) {
 	emptyEndpoint := harness.StartEtcd(t)
-	_, err := harness.RunCommand(harness.NewContext(t), harness.BuildKshard(t), "restore", backupPath, "--to-etcd", "--endpoints", emptyEndpoint)
+	_, err := harness.RunCommand(harness.NewContext(t), harness.BuildKshard(t), "restore", backupPath, "--to-etcd", "--bump-validity=20s", "--endpoints", emptyEndpoint)
 	require.ErrorContains(t, err, "resourceVersions would go backwards")
 	return startEtcdAtRevision(t, emptyEndpoint, parseNumber(t, err.Error(), "--bump-revision"))
 }

@@ -45,8 +45,8 @@ func TestLateRequestsOfRestoreHaveNoEffect(t *testing.T) {
 	cluster, path := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), filepath.Join(t.TempDir(), "test.backup")
 	putValue(t, harness.NewClient(t, cluster.Endpoints), getPodKey(0), "value")
 	cluster.RequireSubcommand(t, "backup", path)
-	for flags, backend := range map[string]string{"--to-etcd --allow-lower-revisions": harness.StartEtcd(t), "--prefix=/": cluster.Endpoints[0]} {
-		t.Run(flags, func(t *testing.T) {
+	for flags, backend := range map[string]string{"--to-etcd " + minRevisionFlag: startLoadTarget(t), "--prefix=/": cluster.Endpoints[0]} {
+		t.Run(strings.Fields(flags)[0], func(t *testing.T) {
 			client := harness.NewClient(t, []string{backend})
 			deleteAllObjects(t, client)
 			endpoint, replayWrites := startRecordingProxy(t, backend)

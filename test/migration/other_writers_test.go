@@ -27,7 +27,7 @@ func TestImportFailsIfEtcdIsWrittenWhileItFinishes(t *testing.T) {
 }
 
 func TestLoadIntoEtcdFailsIfAnotherClientWrites(t *testing.T) {
-	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{})
+	endpoint, cluster := startLoadTarget(t), harness.StartCluster(t, harness.ClusterOptions{})
 	client, path := harness.NewClient(t, []string{endpoint}), filepath.Join(t.TempDir(), "test.backup")
 	createObjects(t, harness.NewClient(t, cluster.Endpoints), 1000)
 	cluster.RequireSubcommand(t, "backup", path)
@@ -40,7 +40,7 @@ func TestLoadIntoEtcdFailsIfAnotherClientWrites(t *testing.T) {
 		}
 		return err
 	})
-	command := startSubcommand(t, []string{proxy}, "restore", path, "--to-etcd", "--allow-lower-revisions")
+	command := startSubcommand(t, []string{proxy}, "restore", path, "--to-etcd", minRevisionFlag)
 	require.Equal(t, 1, command.WaitForExit(t))
 	require.Contains(t, command.ReadLog(t), "differ from the backup's")
 }

@@ -28,7 +28,7 @@ func TestLoadIntoEtcdAvoidsStalledMember(t *testing.T) {
 	cluster.RequireSubcommand(t, "backup", path)
 
 	var failedGrantCount atomic.Int64
-	workingEndpoint := harness.StartEtcd(t)
+	workingEndpoint := startLoadTarget(t)
 	stalledEndpoint := startFilteringProxy(t, harness.DialWithStaticWindows(t, workingEndpoint), func(_ string, request []byte) []byte { return request }, func(method string, _ []byte) error {
 		if method == pb.Lease_LeaseGrant_FullMethodName {
 			failedGrantCount.Add(1)
@@ -38,7 +38,7 @@ func TestLoadIntoEtcdAvoidsStalledMember(t *testing.T) {
 		time.Sleep(time.Second)
 		return rpctypes.ErrGRPCTimeout
 	})
-	require.Zero(t, startSubcommand(t, []string{workingEndpoint, stalledEndpoint}, "restore", path, "--to-etcd", "--allow-lower-revisions").WaitForExit(t))
+	require.Zero(t, startSubcommand(t, []string{workingEndpoint, stalledEndpoint}, "restore", path, "--to-etcd", minRevisionFlag).WaitForExit(t))
 	require.Len(t, listObjects(t, harness.NewClient(t, []string{workingEndpoint}), 0), leaseCount)
 	require.Less(t, failedGrantCount.Load(), int64(leaseCount/2), "the round robin kept the stalled member")
 }

@@ -31,6 +31,12 @@ func DeriveClusterID(previousID, nonce uint64, now time.Time) uint64 {
 	return (lineage<<timestampBits | timestamp&timestampMask) << 1
 }
 
+// GetRecoveryTime returns the time in the ID of a recovered cluster.
+func GetRecoveryTime(id uint64) time.Time {
+	_, timestamp := splitClusterID(id)
+	return revisionEpoch.Add(time.Duration(timestamp) * timestampUnit)
+}
+
 // IsReplacedCluster reports whether otherID results from a later recovery of the catalog than id, in the same lineage.
 func IsReplacedCluster(id, otherID uint64) bool {
 	lineage, timestamp := splitClusterID(id)

@@ -1,57 +1,107 @@
 package cluster
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
+// A cluster that replaces another must continue above every revision that clients hold. Its data may be older than
+// any number of such replacements, so only the wall clock can order them. Let T(t) be ComputeClockRevision(t).
+//
+// Invariant: no cluster serves a revision above T(now), by the clock that selected its floor.
+//
+//   - A new cluster starts at revision 1, far below T.
+//   - A restore, an import, a catalog recovery and a load into etcd start at the result of SelectFloor, and serve it
+//     FloorDelay later. Clients have left the predecessor before the selection, so the floor is above its revisions
+//     if the two clocks differ by at most ClockTolerance.
+//   - The catalog leader then raises the ceiling no faster than T grows, by its monotonic clock.
+//
+// Nothing within one cluster depends on this: a wrong clock can only misorder it against another cluster.
 const (
-	// RevisionJump exceeds what a cluster can have issued since its last known revision: it lasts
-	// 45 days at 35,000 writes per second, each of which takes 8 revisions.
-	RevisionJump domain.Revision = 1 << 40
-	// revisionsPerMicrosecond is the consumption at 250,000 writes per second. The supported range
-	// lasts 71 years from revisionEpoch.
-	revisionsPerMicrosecond = 2
+	// ClockTolerance is the largest difference between two correct clocks.
+	ClockTolerance = 5 * time.Second
+	// FloorDelay also covers the first step of the ceiling above the floor, to which a restarted coordinator skips.
+	FloorDelay = ClockTolerance + 250*time.Millisecond
+	// RevisionInterval is the time in which T grows by one. At 8 revisions for each write, that permits 1.25 million
+	// writes per second.
+	RevisionInterval = 100 * time.Nanosecond
+	// MaxFloor is T in the year 2053. It leaves a cluster ten months at the highest write rate.
+	MaxFloor = MaxRevision - 1<<48
 )
 
 var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// ComputeRestoreFloor is ComputeRevisionFloor for a backup. It grows with the backup's age, since a cluster that
-// was itself restored or recovered may be ahead of the clock, and two restores must not share their revisions.
-func ComputeRestoreFloor(ceiling domain.Revision, backupTime, now time.Time) domain.Revision {
-	return ComputeRevisionFloor(ceiling+estimateConsumption(backupTime, now), now)
+// ComputeClockRevision returns the revision that no cluster exceeds until now.
+func ComputeClockRevision(now time.Time) domain.Revision {
+	return CountRevisions(max(now.Sub(revisionEpoch), 0))
 }
 
-// ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
-// catalog: the clock's term plus the fewest multiples of RevisionJump that put it one such jump above lastKnown.
-// So it grows with time, and stays above a cluster that continued earlier from the same data or from similar data.
-func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revision {
-	if now.Before(revisionEpoch) {
-		return lastKnown + RevisionJump
-	}
-	clockTerm := domain.Revision(now.Sub(revisionEpoch).Microseconds() * revisionsPerMicrosecond)
-	shortfall := max(lastKnown+RevisionJump-clockTerm, 0)
-	return clockTerm + (shortfall+RevisionJump-1)/RevisionJump*RevisionJump
+// CountRevisions returns the growth of ComputeClockRevision during duration.
+func CountRevisions(duration time.Duration) domain.Revision {
+	return domain.Revision(duration / RevisionInterval)
 }
 
-// ExtrapolateRevision returns a revision above those of a cluster that has continued at floor since startTime.
-func ExtrapolateRevision(floor domain.Revision, startTime, now time.Time) domain.Revision {
-	return floor + cmp.Or(estimateConsumption(startTime, now), RevisionJump)
+// ClockReading is the time of another machine.
+type ClockReading struct {
+	// Source is a noun phrase, such as "the gateway's clock".
+	Source string
+	Time   time.Time
+	// MaxAge bounds the time since the reading. Zero means that the reading may have any age.
+	MaxAge time.Duration
 }
 
-// estimateConsumption bounds the revisions issued from startTime to now. A startTime before revisionEpoch is from a clock that was reset.
-func estimateConsumption(startTime, now time.Time) domain.Revision {
-	age := max(min(now.Sub(startTime), now.Sub(revisionEpoch)), 0)
-	return domain.Revision(age.Microseconds() * revisionsPerMicrosecond)
-}
-
-// CheckMinRevision leaves a cluster that starts at the operator's minRevision the range for later restores.
-func CheckMinRevision(minRevision domain.Revision) error {
-	if limit := MaxRevision / 4; minRevision > limit {
-		return fmt.Errorf("--min-revision is %d, above the limit %d, so the cluster's backups might not be restorable", minRevision, limit)
+// CheckClock returns an error if now, which was read later than r, contradicts r.
+func (r ClockReading) CheckClock(now time.Time) error {
+	if age := now.Sub(r.Time); age < -ClockTolerance || (r.MaxAge > 0 && age > r.MaxAge+ClockTolerance) {
+		return fmt.Errorf("this machine's clock shows %s, but %s shows %s", now.UTC().Format(time.RFC3339), r.Source, r.Time.UTC().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// FloorEvidence is what a command knows about the clusters that it replaces.
+type FloorEvidence struct {
+	// DataRevision is the highest revision or ceiling in the data.
+	DataRevision domain.Revision
+	// MinRevision, unless zero, is the operator's statement that no client has seen a higher revision.
+	// It replaces the checks of the clock.
+	MinRevision domain.Revision
+	Readings    []ClockReading
+}
+
+// CheckClock returns an error if the evidence shows that now cannot order the clusters.
+func (e FloorEvidence) CheckClock(now time.Time) error {
+	if now.Before(revisionEpoch) {
+		return fmt.Errorf("this machine's clock shows %s, which is before the first release of kshard", now.UTC().Format(time.RFC3339))
+	}
+	for _, reading := range e.Readings {
+		if err := reading.CheckClock(now); err != nil {
+			return err
+		}
+	}
+	if limit := ComputeClockRevision(now.Add(FloorDelay)); e.DataRevision >= limit {
+		return fmt.Errorf("the data has reached revision %d, but this machine's clock (%s) permits only %d; "+
+			"the clock is behind, or the data's cluster was started ahead of it", e.DataRevision, now.UTC().Format(time.RFC3339), limit)
+	}
+	return nil
+}
+
+// SelectFloor returns the revision above which a replacing cluster continues. It may serve from FloorDelay after now.
+func SelectFloor(evidence FloorEvidence, now time.Time) (domain.Revision, error) {
+	// The limit catches a mistyped number, which would use up the range of later restores.
+	limit := max(MaxRevision/4, 2*evidence.DataRevision, ComputeClockRevision(now.AddDate(1, 0, 0)))
+	if evidence.MinRevision < 0 || evidence.MinRevision > limit {
+		return 0, fmt.Errorf("--min-revision is %d, outside the range 0 to %d", evidence.MinRevision, limit)
+	}
+	if err := evidence.CheckClock(now); err != nil && evidence.MinRevision == 0 {
+		return 0, fmt.Errorf("%w\nNew revisions follow the clock. Correct the clocks, or pass a --min-revision that no resourceVersion of any client exceeds: "+
+			"if the data's cluster was the last one, %d plus %d for each day that it has run since", err, evidence.DataRevision, CountRevisions(24*time.Hour))
+	}
+	// A watch resumes at the revision after the last one that its client has seen, and that must be compacted too.
+	floor := max(ComputeClockRevision(now.Add(FloorDelay)), min(max(evidence.DataRevision, evidence.MinRevision), MaxRevision)+2)
+	if floor > MaxFloor {
+		return 0, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, MaxFloor)
+	}
+	return floor, nil
 }

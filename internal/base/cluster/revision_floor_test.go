@@ -1,89 +1,75 @@
 package cluster
 
 import (
-	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
-func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
-	const ceiling, writesPerDay, revisionsPerWrite = 1 << 30, 200_000 * 86_400, 8
-	start := revisionEpoch.AddDate(1, 0, 0)
-	require.Greater(t, ComputeRevisionFloor(ceiling, start.AddDate(0, 0, 1)), ComputeRevisionFloor(ceiling, start)+writesPerDay*revisionsPerWrite)
-	require.Equal(t, ceiling+RevisionJump, ComputeRevisionFloor(ceiling, time.Unix(0, 0)), "with a clock that was reset")
-	require.Less(t, ComputeRevisionFloor(ceiling, revisionEpoch.AddDate(70, 0, 0)), MaxRevision/2)
-}
+var testTime = revisionEpoch.AddDate(1, 0, 0)
 
-func TestRestoresOfARecoveredClusterStayAboveEachOther(t *testing.T) {
-	const revisionsPerHour = 200_000 * 3600 * 8
-	backupTime := revisionEpoch.AddDate(1, 0, 0)
-	ceiling := ComputeRevisionFloor(0, backupTime)
-	first := ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(time.Hour))
-	require.Greater(t, ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(2*time.Hour)), first+revisionsPerHour)
-	require.Equal(t, ceiling+RevisionJump, ComputeRestoreFloor(ceiling, backupTime, time.Unix(0, 0)), "with a clock that was reset")
-}
-
-func TestRecoveriesOfARestoredClusterStayAboveEachOther(t *testing.T) {
-	const revisionsPerHour = 200_000 * 3600 * 8
-	restoreTime := revisionEpoch.AddDate(1, 0, 0)
-	older := ComputeRevisionFloor(0, restoreTime)
-	first := ComputeRevisionFloor(older+revisionsPerHour, restoreTime.Add(time.Hour))
-	require.GreaterOrEqual(t, first, older+revisionsPerHour+RevisionJump)
-	require.Greater(t, ComputeRevisionFloor(older, restoreTime.Add(2*time.Hour)), first+revisionsPerHour)
-}
-
-func TestRestoresOfDifferentBackupsStayAboveEachOther(t *testing.T) {
-	restoreTime := revisionEpoch.AddDate(1, 0, 0)
-	ceiling, now := ComputeRevisionFloor(0, restoreTime)+CeilingStep, restoreTime.Add(24*time.Hour)
-	first := ComputeRestoreFloor(ceiling, restoreTime.Add(time.Hour), now)
-	require.Greater(t, ComputeRestoreFloor(ceiling, restoreTime.Add(12*time.Hour), now.Add(time.Hour)), first)
-}
-
-func TestRevisionOfAnotherRestoreCountsAsReplaced(t *testing.T) {
-	state := State{Sequencer: Sequencer{Ceiling: 2 * RevisionJump}}
-	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
-	state.HistoryFloor = RevisionJump
-	require.True(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
-	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+1))
-	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+100*CeilingStep), "the state has missed 100 restarts")
-}
-
-// Without --min-revision or a common machine, nothing tells the second of two restores or recoveries how many jumps the first has made.
-func TestKnownIssueOldDataContinuesBelowALaterRestore(t *testing.T) {
-	expectLowerFloor := func(first, second domain.Revision) {
-		var violation error
-		if second <= first {
-			violation = fmt.Errorf("the second floor is lower: %d after %d", second, first)
+// Each cluster starts from the data of any earlier one, by another clock, and may run at the highest rate.
+func TestEachClusterContinuesAboveAllEarlierOnes(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawDuration := func(limit time.Duration) time.Duration {
+			return []time.Duration{0, limit, time.Duration(random.Int64N(int64(limit)))}[random.IntN(3)]
 		}
-		knownissue.ExpectFailure(t, violation, "the second floor is lower")
+		now, lastRevision, sources := testTime, domain.Revision(1), []FloorEvidence{{DataRevision: 1}}
+		for range 30 {
+			offset, duration := drawDuration(ClockTolerance), drawDuration(24*time.Hour)
+			floor, err := SelectFloor(sources[random.IntN(len(sources))], now.Add(offset))
+			require.NoError(t, err, "seed %d", seed)
+			require.Greater(t, floor, lastRevision+1, "seed %d", seed)
+			now, lastRevision = now.Add(FloorDelay+duration), floor+1<<20+CountRevisions(duration)
+			sources = append(sources, FloorEvidence{DataRevision: lastRevision, Readings: []ClockReading{{Time: now.Add(offset)}}})
+		}
 	}
-	restoreTime := revisionEpoch.AddDate(1, 0, 0)
-	restored := ComputeRevisionFloor(0, restoreTime)
-	recovered := ComputeRevisionFloor(restored, restoreTime.AddDate(0, 0, 6))
-	expectLowerFloor(recovered, ComputeRestoreFloor(0, restoreTime, restoreTime.AddDate(0, 0, 7)))
-	expectLowerFloor(recovered, ComputeRevisionFloor(restored, restoreTime.AddDate(0, 0, 7)))
 }
 
-func TestExtrapolationFromAResetClockStartsAtTheEpoch(t *testing.T) {
-	now := revisionEpoch.AddDate(1, 0, 0)
-	require.Equal(t, ExtrapolateRevision(7, revisionEpoch, now), ExtrapolateRevision(7, time.Unix(0, 0), now))
+// Releases through v0.5.0 counted 2 revisions per microsecond, and added up to 2^41 for each restore or recovery.
+func TestFloorExceedsTheClustersOfEarlierReleases(t *testing.T) {
+	earlierRevision := domain.Revision(2*testTime.Sub(revisionEpoch).Microseconds()) + 100<<41
+	for _, dataRevision := range []domain.Revision{1, earlierRevision} {
+		floor, err := SelectFloor(FloorEvidence{DataRevision: dataRevision}, testTime)
+		require.NoError(t, err)
+		require.Greater(t, floor, earlierRevision)
+	}
 }
 
-// A restore cannot tell whether one of v0.4.0, which keeps no record, has preceded it or will follow it.
-func TestKnownIssueRestoreContinuesBelowARecentOneOfThePreviousRelease(t *testing.T) {
-	computePreviousFloor := func(now time.Time) domain.Revision { return estimateConsumption(revisionEpoch, now) }
-	now := revisionEpoch.AddDate(1, 0, 0)
-	floor := ComputeRestoreFloor(CeilingStep, now.Add(-time.Hour), now)
-	require.Less(t, floor, computePreviousFloor(now.Add(time.Minute)), "a margin would lower the revisions of a return to v0.4.0")
-	var violation error
-	if issued := computePreviousFloor(now.Add(-time.Minute)) + 3*CeilingStep; floor <= issued {
-		violation = fmt.Errorf("the second floor is lower: %d after %d", floor, issued)
+func TestImplausibleClockNeedsAMinRevision(t *testing.T) {
+	for name, test := range map[string]struct {
+		evidence FloorEvidence
+		now      time.Time
+	}{
+		"reset clock":                {FloorEvidence{}, time.Unix(0, 0)},
+		"behind the data's time":     {FloorEvidence{Readings: []ClockReading{{Time: testTime.Add(time.Minute)}}}, testTime},
+		"ahead of a fresh reading":   {FloorEvidence{Readings: []ClockReading{{Time: testTime.Add(-time.Minute), MaxAge: time.Second}}}, testTime},
+		"behind the data's revision": {FloorEvidence{DataRevision: 1 << 51}, testTime},
+	} {
+		_, err := SelectFloor(test.evidence, test.now)
+		require.ErrorContains(t, err, "pass a --min-revision", name)
+		test.evidence.MinRevision = 1 << 50
+		floor, err := SelectFloor(test.evidence, test.now)
+		require.NoError(t, err, name)
+		require.Greater(t, floor, max(test.evidence.MinRevision, test.evidence.DataRevision)+1, name)
 	}
-	knownissue.ExpectFailure(t, violation, "the second floor is lower")
+}
+
+func TestFloorStaysInRange(t *testing.T) {
+	_, err := SelectFloor(FloorEvidence{}, revisionEpoch.AddDate(27, 0, 0))
+	require.NoError(t, err)
+	for _, years := range []int{28, 1000} {
+		_, err = SelectFloor(FloorEvidence{}, revisionEpoch.AddDate(years, 0, 0))
+		require.ErrorContains(t, err, "above the limit")
+	}
+	for _, evidence := range []FloorEvidence{{MinRevision: -1}, {MinRevision: MaxRevision / 2}, {MinRevision: math.MaxInt64}, {DataRevision: math.MaxInt64, MinRevision: 1}} {
+		_, err = SelectFloor(evidence, testTime)
+		require.ErrorContains(t, err, "--min-revision")
+	}
 }

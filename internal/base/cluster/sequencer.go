@@ -14,7 +14,7 @@ const (
 	// CeilingStep is State.GetCeilingStep before format version 5, and bounds the distance of the ceiling from the
 	// highest counter. It lasts over five minutes at 100,000 writes per second.
 	CeilingStep domain.Revision = 1 << 28
-	// smallCeilingStep is what ComputeRevisionFloor gains in half a second, so that restarts do not outrun it.
+	// smallCeilingStep is what ComputeClockRevision gains in 0.1 s, so that a restart hardly waits for it.
 	smallCeilingStep domain.Revision = 1 << 20
 	// MaxRevision bounds the ceiling, so that every revision is exact as a float64.
 	MaxRevision domain.Revision = 1<<53 - 1

@@ -178,10 +178,6 @@ func (s *State) GetFormatVersion() codec.Version { return cmp.Or(s.FormatVersion
 // IsReplacedRevision reports whether a client that holds revision has it from before the last restore,
 // import or recovery of span. The empty cluster may have issued revisions above those that an import then kept.
 func (s *State) IsReplacedRevision(span keyspace.Span, revision domain.Revision) bool {
-	// Only an earlier restore or recovery can have issued a revision that far above the ceiling, even if s is days old.
-	if s.HistoryFloor > 0 && revision > s.Sequencer.Ceiling+RevisionJump/16 {
-		return true
-	}
 	return revision < max(s.HistoryFloor, s.GetRecoveryRevision(span)) || (s.ImportedRevision > 0 && s.ImportedRevision < revision && revision < s.IngestRevision)
 }
 

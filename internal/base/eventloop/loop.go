@@ -23,6 +23,8 @@ import (
 type Driver interface {
 	// GetTime returns monotonic time since an arbitrary origin.
 	GetTime() time.Duration
+	// GetWallTime returns the machine's clock, which may be wrong or step in either direction. No protocol may depend on it.
+	GetWallTime() time.Time
 	// Send encodes envelope in the loop's active version before it returns, and never blocks. Messages
 	// may be lost, delayed, reordered or duplicated. The recipient may be the node itself.
 	Send(to domain.NodeID, envelope wire.Envelope)

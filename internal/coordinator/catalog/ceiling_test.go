@@ -13,13 +13,59 @@ import (
 
 func TestRestartsDoNotOutrunTheRestoreFloor(t *testing.T) {
 	c := newTestCluster(t, 1)
-	gateway, restoreTime := c.startCluster(), time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	gateway := c.startCluster()
 	for index := range 12 {
 		c.startNode(c.coordinators[index%3], cluster.RoleCoordinator)
 		c.RunFor(time.Second)
 	}
 	revision := c.allocateRevision(gateway, 1)
-	require.Less(t, cluster.ComputeRevisionFloor(0, restoreTime)+revision, cluster.ComputeRevisionFloor(0, restoreTime.Add(c.GetTime())))
+	require.Less(t, revision, cluster.CountRevisions(c.GetTime()))
+}
+
+// startRestoredCluster returns a gateway, and a function that checks the ceiling against the time since the restore.
+func startRestoredCluster(t *testing.T, c *testCluster) (gateway *testNode, checkCeiling func()) {
+	const floor = 1 << 48
+	gateway = c.startCluster()
+	c.RunFor(time.Minute) // The time before the restore gives no credit.
+	restoreTime := c.GetTime()
+	c.runTask(gateway, func(task *eventloop.Task) {
+		for _, command := range []Command{BeginIngest{ID: 1}, ReserveRevisions{Through: floor}, FinishIngest{ID: 1, HistoryFloor: floor}} {
+			_, err := gateway.client.Execute(task, command)
+			require.NoError(t, err)
+		}
+		task.Wait(func(resolve func()) { gateway.client.options.Sequencer.Advance(floor, resolve) })
+	})
+	return gateway, func() {
+		limit := floor + cluster.CountRevisions(c.GetTime()-restoreTime+cluster.FloorDelay-cluster.ClockTolerance)
+		require.LessOrEqual(t, gateway.view.GetState().Sequencer.Ceiling, limit)
+	}
+}
+
+func TestRestoredClusterDoesNotOutrunTheClock(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newTestCluster(t, seed)
+		gateway, checkCeiling := startRestoredCluster(t, c)
+		for index := range 200 {
+			if index%20 == 19 {
+				c.startNode(c.coordinators[index%3], cluster.RoleCoordinator)
+			}
+			c.allocateRevision(gateway, 100_000)
+			checkCeiling()
+		}
+	}
+}
+
+func TestRestoredClusterAllocatesAMillionWritesPerSecond(t *testing.T) {
+	const writesPerSecond, batchSize, seconds = 1_000_000, 10_000, 10
+	c := newTestCluster(t, 1)
+	gateway, checkCeiling := startRestoredCluster(t, c)
+	startTime := c.GetTime()
+	for range seconds * writesPerSecond / batchSize {
+		c.allocateRevision(gateway, batchSize)
+	}
+	require.Less(t, c.GetTime()-startTime, seconds*time.Second)
+	c.RunFor(time.Second)
+	checkCeiling()
 }
 
 func TestCeilingHeadroomFollowsTheLoad(t *testing.T) {

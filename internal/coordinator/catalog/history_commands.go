@@ -121,8 +121,12 @@ type ReserveRevisions struct {
 }
 
 func (c ReserveRevisions) apply(t *transaction) error {
-	if c.Through < 0 || c.Through > cluster.MaxRevision/2 {
-		return newError(ErrInvalid, "revision %d is outside the supported range 0 to %d", c.Through, cluster.MaxRevision/2)
+	limit := cluster.MaxFloor
+	if t.GetFormatVersion() < codec.Version6 {
+		limit = cluster.MaxRevision / 2
+	}
+	if c.Through < 0 || c.Through > limit {
+		return newError(ErrInvalid, "revision %d is outside the supported range 0 to %d", c.Through, limit)
 	}
 	return t.raiseCeilingAbove(c.Through)
 }

@@ -58,13 +58,14 @@ type leader struct {
 	// repetitions is keyed by start version.
 	repetitions     map[uint64]*pendingRepetition
 	repetitionEnded eventloop.Signal
+	ceilingLimit    ceilingLimit
 }
 
 func newLeader(m *machine) *leader {
 	l := &leader{
 		client: m.client, machine: m, startTime: m.client.loop.GetTime(), startElapsed: m.timeline.Elapsed + m.client.loop.GetTime() - m.timelineTime,
 		proposals: map[domain.RequestID]pendingCall{}, adminCalls: map[domain.RequestID]*adminCall{}, heartbeats: map[domain.NodeID]heartbeat{},
-		repetitions: map[uint64]*pendingRepetition{},
+		repetitions: map[uint64]*pendingRepetition{}, ceilingLimit: ceilingLimit{startTime: m.client.loop.GetTime()},
 	}
 	if m.publisher.state.Version == 0 {
 		l.tasks = append(l.tasks, m.client.loop.StartTask(l.proposeFounding))
@@ -202,6 +203,8 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 	}
 	if err != nil {
 		c.loop.Reply(caller, &executeReply{Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err)})
+	} else if _, isCopy := l.proposals[request.Proposal.ID]; !isCopy && !l.ceilingLimit.admitCommand(l.machine.publisher.state, command, c.loop.GetTime()) {
+		c.refuseRequest(caller) // The caller repeats the request.
 	} else if _, ok := l.machine.group.Propose(encodeVersioned(&request.Proposal)); ok {
 		l.proposals[request.Proposal.ID] = pendingCall{caller: caller, from: request.position}
 	} else {

@@ -196,7 +196,7 @@ func CheckVersion(layout keyspace.Layout, version *domain.KeyValue) error {
 		return fmt.Errorf("key %.100q has %d bytes, but kshard supports 1 to %d", version.Key, len(version.Key), keyspace.MaxKeyBytes)
 	case version.IsLive() && layout.IsProbeKey(version.Key):
 		return fmt.Errorf("key %q only names a resource type under the cluster's key_prefix %q, so it cannot hold a value; delete it at the source, or correct key_prefix", version.Key, layout.Prefix)
-	case version.ModRevision <= 0 || version.ModRevision > cluster.MaxRevision/2 || version.Version < 0 || version.Deadline < 0 ||
+	case version.ModRevision <= 0 || version.ModRevision > cluster.MaxFloor || version.Version < 0 || version.Deadline < 0 ||
 		version.CreateRevision < 0 || version.CreateRevision > version.ModRevision:
 		return fmt.Errorf("key %q has an unsupported mod revision %d, create revision %d, version %d or TTL %v",
 			version.Key, version.ModRevision, version.CreateRevision, version.Version, version.Deadline)
@@ -267,4 +267,17 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 		return ErrReplaced
 	}
 	return err
+}
+
+// waitForSeals returns nil once every shard with a span has committed the end of the last ingest, before which it
+// returns no changes. A recovery of the catalog has only the shards' logs to tell that the ingest has finished.
+func (s Server) waitForSeals(task *eventloop.Task) error {
+	revision := s.allocateRevision(task, 1)
+	return s.visitRoutes(task, func(task *eventloop.Task, span keyspace.Span) error {
+		reply, scanned := s.Shards.ReadChanges(task, wire.ChangesRequest{Span: span, After: revision - 1, Closed: revision, MaxBytes: 1})
+		if reply.Status != wire.StatusOK || scanned != span {
+			return newUnavailableError("the cluster is open to clients, but the shard of span %v has not confirmed that; see `kshard status`", span)
+		}
+		return nil
+	})
 }

@@ -13,6 +13,7 @@ package ingest
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -49,7 +50,8 @@ const (
 	Advance
 	// ReadStored is ReadPage during the ingest ID.
 	ReadStored
-	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
+	// Finish ends the ingest ID, and is unavailable until every shard with keys has logged that.
+	// All later writes get revisions above Revision. Watches can replay
 	// the changes above HistoryFloor; a negative value keeps no history; see ImportWithoutHistory. Zero states that nothing was stored.
 	Finish
 	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsFilling.
@@ -69,6 +71,8 @@ const (
 	FindReadable
 	// CheckLeader is unavailable until the leader of Shard answers.
 	CheckLeader
+	// ReadClock returns the gateway's wall clock in Revision, as microseconds since 1970; see Reply.GetClockReading.
+	ReadClock
 )
 
 // ImportWithoutHistory is the negative HistoryFloor of an import. A restore sends -1, as do the imports of release 0.4 and earlier.
@@ -120,6 +124,11 @@ type Reply struct {
 	KeyValues []domain.KeyValue
 	// NextKey starts the next page. It is empty after the last page.
 	NextKey string
+}
+
+// GetClockReading decodes the reply to a ReadClock call that took callDuration.
+func (m *Reply) GetClockReading(callDuration time.Duration) cluster.ClockReading {
+	return cluster.ClockReading{Source: "the gateway's clock", Time: time.UnixMicro(int64(m.Revision)), MaxAge: callDuration + time.Microsecond}
 }
 
 // Code implements codec.Coder.

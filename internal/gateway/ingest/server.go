@@ -81,6 +81,8 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 		if err = s.Shards.CheckLeader(task, request.Shard); err != nil {
 			err = newUnavailableError("%v", err)
 		}
+	case ReadClock:
+		reply.Revision = domain.Revision(task.Loop.GetWallTime().UnixMicro())
 	case CheckEmpty:
 		err = s.checkUnused(task)
 	case MoveSpan:
@@ -98,7 +100,9 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	case ReadStored:
 		return s.readStored(task, request)
 	case Finish:
-		err = s.finishIngest(task, request)
+		if err = s.finishIngest(task, request); err == nil {
+			err = s.waitForSeals(task)
+		}
 	case Fill:
 		err = s.fillKeys(task, request)
 	case FinishFill:

@@ -203,12 +203,16 @@ func (w *watcher) sendEvents(start int) {
 }
 
 // fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.
+// It expires a watch that is ahead of the fetched revision.
 func (w *watcher) fetchCompaction() {
 	h := w.stream.hub
+	w.compactionFetch.Cancel()
 	w.isFetchingCompaction = true
-	w.compactionFetch = h.fetcher.FetchRevision(func(domain.Revision) {
+	w.compactionFetch = h.fetcher.FetchRevision(func(currentRevision domain.Revision) {
 		w.isFetchingCompaction, w.compactRevision = false, max(w.compactRevision, h.revisions.GetCompactRevision())
-		if w.state == stateAwaitingCompaction {
+		if w.isAheadOfHistory(currentRevision) {
+			w.expireReplacedHistory()
+		} else if w.state == stateAwaitingCompaction {
 			w.resume()
 		}
 	})
@@ -232,12 +236,20 @@ func (w *watcher) checkHistoryFloor() {
 	}
 }
 
+// isAheadOfHistory reports whether the client has its revision from a replaced cluster that was ahead of this one.
+// Such a watch would stay silent. One that starts just above currentRevision waits, as in etcd.
+func (w *watcher) isAheadOfHistory(currentRevision domain.Revision) bool {
+	const maxFutureDistance = 1 << 16
+	state := w.stream.hub.state
+	return state.HistoryFloor > 0 && !state.IsIngesting && w.StartRevision > currentRevision+maxFutureDistance
+}
+
 // handleIngest keeps only a watch that starts in an import's history and has not advanced without it.
 func (w *watcher) handleIngest() {
 	if w.getPosition() >= w.StartRevision {
 		w.expireReplacedHistory()
-	} else {
-		w.checkHistoryFloor()
+	} else if w.checkHistoryFloor(); !isEnded(w) {
+		w.fetchCompaction()
 	}
 }
 

@@ -179,6 +179,9 @@ func (d *Driver) Halt(err error) {
 // periodic work on different nodes coincides and shares packets. No result depends on that.
 func (d *Driver) GetTime() time.Duration { return time.Since(d.origin) }
 
+// GetWallTime implements eventloop.Driver.
+func (*Driver) GetWallTime() time.Time { return time.Now() }
+
 // Post runs callback on the loop, in order of posting, unless the driver stops first. It never
 // blocks and never runs callback on the calling goroutine.
 func (d *Driver) Post(callback func()) {

@@ -123,6 +123,9 @@ func (n *Node) Pause(duration time.Duration) { n.pausedUntil = n.world.now + dur
 // GetTime implements eventloop.Driver.
 func (n *Node) GetTime() time.Duration { return n.world.now - n.origin }
 
+// GetWallTime implements eventloop.Driver.
+func (n *Node) GetWallTime() time.Time { return n.world.GetWallTime() }
+
 // Send implements eventloop.Driver.
 func (n *Node) Send(to domain.NodeID, envelope wire.Envelope) {
 	if !n.isDown && !n.isDetached {

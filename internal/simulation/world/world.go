@@ -72,6 +72,11 @@ func New(seed uint64) *World {
 // GetTime returns the simulated time.
 func (w *World) GetTime() time.Duration { return w.now }
 
+// GetWallTime returns the time of a correct wall clock.
+func (w *World) GetWallTime() time.Time {
+	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(w.now)
+}
+
 // Schedule runs action after delay, outside any node.
 func (w *World) Schedule(delay time.Duration, action func()) {
 	w.eventSerial++

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +57,8 @@ type Disk struct {
 	// GetFileIdentity and BootRecord must be those of the node's raftgroup.Options.
 	GetFileIdentity func(path, anchorPath string) (string, error)
 	BootRecord      witness.BootRecord
+	// Time is the wall clock of the node's machine.
+	Time time.Time
 }
 
 // Report describes one disk. It has the boundaries of spans, and no other key or value.
@@ -64,6 +67,8 @@ type Report struct {
 	Disk      domain.DiskID `json:"disk"`
 	Sequence  uint64        `json:"sequence"`
 	KeyPrefix string        `json:"key_prefix"`
+	// Time is Disk.Time at the inspection.
+	Time time.Time `json:"time,omitzero"`
 	// ClusterID is zero for a disk that has never joined a cluster.
 	ClusterID      uint64        `json:"cluster_id"`
 	CatalogVersion uint64        `json:"catalog_version"`
@@ -139,7 +144,7 @@ func CheckDirectory(disk Disk) error {
 
 // InspectDisk changes no replica. It gives an empty directory its disk identity.
 func InspectDisk(disk Disk) (Report, error) {
-	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix}
+	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix, Time: disk.Time.UTC()}
 	err := disk.useStore(func(store *raftgroup.OfflineStore) error {
 		var clusterErr, plannedErr, replacingErr, recoveriesErr, versionErr error
 		report.FormatVersion, versionErr = catalog.ReadFormatVersion(store)
@@ -213,6 +218,9 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 			return fmt.Errorf("the plan lacks the disk in %q, or node %d has run since its report; check --data-dir. "+
 				"If no node has started with this plan, inspect all nodes again, and build a new plan with another --output. "+
 				"Otherwise move this data directory aside, and start the node with an empty one", disk.Directory, disk.Node)
+		}
+		if err := plan.checkNodeClock(disk.Time); err != nil {
+			return err
 		}
 		previousID, err := readLastActiveCluster(store)
 		if err != nil {

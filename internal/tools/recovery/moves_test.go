@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/replica"
@@ -169,7 +170,7 @@ func checkModelPlan(t *testing.T, m moveModel) {
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	// The nodes store the plan's recoveries, and the catalog is lost again before any successor exists.
-	reports[1].Recoveries = plan.State.Recoveries
+	reports[1].Recoveries, options.Time = plan.State.Recoveries, options.Time.Add(cluster.FloorDelay)
 	secondPlan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	for index, span := range modelSpans {

@@ -34,16 +34,17 @@ type Options struct {
 	Settings  cluster.Settings
 	// ClusterID is a new random number, from which the plan derives its ID.
 	ClusterID uint64
-	Time      time.Time
-	// MinRevision is a revision that clients have seen.
+	// Time is the wall clock. No node may start with the plan before cluster.FloorDelay has passed.
+	Time time.Time
+	// MinRevision is that of cluster.FloorEvidence.
 	MinRevision domain.Revision
-	// MinFloor is above the revisions of the known restores and recoveries that the reports may have missed.
-	MinFloor domain.Revision
 }
 
 // Plan is the first catalog of a recovered cluster.
 type Plan struct {
 	State cluster.State `json:"state"`
+	// Time has selected the first revision. It is zero if the operator has stated a minimum revision.
+	Time time.Time `json:"time,omitzero"`
 	// Sequences holds the sequence number of each inspected disk.
 	Sequences map[domain.DiskID]uint64 `json:"sequences"`
 	// Rollbacks holds the rolled-back disks that the plan needs, each with a sequence number that it has lost.
@@ -90,7 +91,7 @@ type planner struct {
 // BuildPlan takes the shards and the routing table from the storage nodes, because a surviving coordinator may
 // have missed changes. Such a coordinator supplies only the settings, the placement rules and lower bounds.
 func BuildPlan(reports []Report, options Options) (*Plan, error) {
-	if err := cmp.Or(checkReports(reports, options), cluster.CheckMinRevision(options.MinRevision)); err != nil {
+	if err := checkReports(reports, options); err != nil {
 		return nil, err
 	}
 	groups := listGroups(reports)
@@ -99,14 +100,16 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	}
 	p := &planner{Plan: Plan{Sequences: map[domain.DiskID]uint64{}, RequiredLogs: raftgroup.RequiredLogs{}}, options: options}
 	p.selectPreviousState(reports)
-	p.initializeState(reports)
-	if base := p.State.Sequencer.Base; base > cluster.MaxRevision/2 {
-		return nil, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", base, cluster.MaxRevision/2)
+	floor, err := p.selectFloor(reports)
+	if err != nil {
+		return nil, err
 	}
+	p.initializeState(reports, floor)
 	p.addNodes(reports)
 	p.acceptRollbacks(reports, groups)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	p.keepUnfinishedIngest(groups)
+	p.finishSealedFills(groups)
 	for _, g := range groups {
 		p.checkMove(g, groups)
 		if err := p.addGroup(g); err != nil {
@@ -134,7 +137,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	p.removeInvalidRules()
 	p.decideDeletions(groups)
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
-	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings, options.MinRevision)
+	p.Confirmation = admin.ComputeConfirmation(removeReportTimes(reports), options.Nodes, options.Settings, options.MinRevision)
 	p.Checksum = p.computeChecksum()
 	return &p.Plan, nil
 }
@@ -233,7 +236,7 @@ func (p *planner) selectPreviousState(reports []Report) {
 }
 
 // initializeState sets each counter above its values on all disks.
-func (p *planner) initializeState(reports []Report) {
+func (p *planner) initializeState(reports []Report, base domain.Revision) {
 	previous, s := &p.previous, &p.State
 	*s = cluster.State{
 		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID, p.options.Time),
@@ -242,7 +245,6 @@ func (p *planner) initializeState(reports []Report) {
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs), Leases: cluster.Leases{IsTracked: true, Counts: previous.Leases.Counts},
 	}
-	revision := p.findCatalogRevision(reports)
 	for _, recovery := range s.Recoveries {
 		s.LastShardID, s.LastMoveID = max(s.LastShardID, recovery.Shard, recovery.Successor), max(s.LastMoveID, recovery.LastMoveID)
 	}
@@ -252,18 +254,13 @@ func (p *planner) initializeState(reports []Report) {
 			s.FormerClusterIDs = append(s.FormerClusterIDs, report.ClusterID)
 		}
 		for _, replica := range report.Replicas {
-			s.Version, s.IngestID, revision = max(s.Version, replica.CatalogVersion), max(s.IngestID, replica.IngestID), max(revision, replica.LastRevision)
+			s.Version, s.IngestID = max(s.Version, replica.CatalogVersion), max(s.IngestID, replica.IngestID)
 			s.LastShardID, s.LastMoveID = max(s.LastShardID, replica.Shard), max(s.LastMoveID, replica.LastMove)
 			for _, id := range append([]domain.ReplicaID{replica.Log.ID}, replica.Log.Voters...) {
 				s.LastReplicaSerial = max(s.LastReplicaSerial, uint32(id>>32))
 			}
 		}
 	}
-	if slices.ContainsFunc(reports, func(r Report) bool { return r.ReplacingClusterID != 0 }) {
-		// That cluster has continued from similar data. Its plan may be from another machine, with another clock.
-		revision = cluster.ComputeRevisionFloor(revision, p.options.Time) + cluster.RevisionJump
-	}
-	base := max(cluster.ComputeRevisionFloor(max(revision, p.options.MinRevision), p.options.Time), p.options.MinFloor)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
@@ -280,24 +277,6 @@ func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.4.0.", raftgroup.MinOfflineVersion)
 	}
 	return max(version, raftgroup.MinOfflineVersion)
-}
-
-// findCatalogRevision returns the last known revision of the catalogs and earlier plans. A plan that all its disks
-// have received, and that none has run, has issued none. It counts with the revision from which it has jumped.
-func (p *planner) findCatalogRevision(reports []Report) domain.Revision {
-	previous, unstartedCount := &p.previous, 0
-	revision := max(previous.Sequencer.Ceiling, previous.GetLastRecoveryRevision())
-	for _, report := range reports {
-		revision = max(revision, report.PlannedRevision)
-		if report.PlannedClusterID == previous.ClusterID && report.ClusterID != previous.ClusterID {
-			unstartedCount++
-		}
-	}
-	inspectedNodes := slices.DeleteFunc(slices.Clone(previous.Nodes), func(node cluster.Node) bool { return node.Disk == absentDisk })
-	if previous.Version > 0 && unstartedCount > 0 && unstartedCount == len(inspectedNodes) {
-		return previous.Sequencer.Base - cluster.RevisionJump
-	}
-	return revision
 }
 
 // addNodes registers the inspected nodes, and founds the catalog's group and the sequencer on the coordinators.
@@ -340,25 +319,6 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 	}
 	shard.Founders = shard.ListVoters()
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
-}
-
-// keepUnfinishedIngest keeps clients off a restore or an import that all shards, or one with a majority, are in, unless some
-// disk has seen its end.
-func (p *planner) keepUnfinishedIngest(groups []*group) {
-	id := p.State.IngestID
-	// The repetition of an interrupted ingest may have reached only the catalog.
-	isInIngest := func(g *group) bool {
-		return g.best.IsIngesting && (g.best.IngestID == id || p.previous.IsIngesting && p.previous.IngestID == id)
-	}
-	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool {
-		return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && !isInIngest(g) && g.best.LastMove != 0
-	})
-	isIngesting := func(g *group) bool { return isInIngest(g) && (g.hasMajority() || !hasOtherData) }
-	hasFinished := func(g *group) bool { return g.best.IngestID == id && !g.best.IsIngesting }
-	if slices.ContainsFunc(groups, isIngesting) && !slices.ContainsFunc(groups, hasFinished) && (p.previous.IngestID < id || p.previous.IsIngesting) {
-		p.State.IsIngesting = true
-		p.addAction("A restore or an import is unfinished. The cluster refuses clients until you repeat it, or pass --abort.")
-	}
 }
 
 // checkMove reports a move of g that no other majority knows. If its other shard is lost, so are the writes that a

@@ -22,9 +22,11 @@ import (
 
 var lowerSpans, upperSpans, allSpans = []keyspace.Span{{End: "m"}}, []keyspace.Span{{Start: "m"}}, []keyspace.Span{{}}
 
+var planTime = time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)
+
 // buildInput returns an empty coordinator 1, and a storage node 2 with the only replica of each shard.
 func buildInput(summaries ...replica.Summary) ([]Report, Options) {
-	reports := []Report{{Node: 1, Disk: 1}, {Node: 2, Disk: 2, ClusterID: 7}}
+	reports := []Report{{Node: 1, Disk: 1}, {Node: 2, Disk: 2, ClusterID: 7, FormatVersion: codec.Version5}}
 	for index, summary := range summaries {
 		id := domain.NewReplicaID(uint32(index+1), 2)
 		summary.StoredSpans = append(summary.StoredSpans, summary.OwnedSpans...)
@@ -32,7 +34,7 @@ func buildInput(summaries ...replica.Summary) ([]Report, Options) {
 		reports[1].Replicas = append(reports[1].Replicas, Replica{Shard: domain.ShardID(index + 1), Log: log, Summary: summary})
 	}
 	nodes := []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleCoordinator}}, {ID: 2, Roles: []cluster.Role{cluster.RoleStorage}}}
-	return reports, Options{Nodes: nodes, Settings: cluster.Settings{ReplicaCount: 1}, ClusterID: 9}
+	return reports, Options{Nodes: nodes, Settings: cluster.Settings{ReplicaCount: 1}, ClusterID: 9, Time: planTime}
 }
 
 func TestMovingKeysStayWithTheirLastOwner(t *testing.T) {
@@ -56,11 +58,11 @@ func TestMovingKeysStayWithTheirLastOwner(t *testing.T) {
 
 func TestReplacedShardYieldsToItsSuccessor(t *testing.T) {
 	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, LastMove: 9}, replica.Summary{OwnedSpans: allSpans})
-	reports[1].Recoveries = []cluster.Recovery{{Shard: 1, Successor: 2, Revision: 1 << 50}}
+	reports[1].Recoveries = []cluster.Recovery{{Shard: 1, Successor: 2, Revision: 1 << 40}}
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	require.Equal(t, allSpans, plan.State.ListShardSpans(2))
-	require.Greater(t, plan.State.Sequencer.Base, domain.Revision(1<<50))
+	require.Greater(t, plan.State.Sequencer.Base, domain.Revision(1<<40))
 }
 
 func TestKeysWithoutAReplicaAreReportedAsLost(t *testing.T) {
@@ -116,26 +118,6 @@ func TestMoveWithoutItsOtherShardIsReportedAsALoss(t *testing.T) {
 	}
 }
 
-// The surviving replica stores no revision of the first recovered cluster, and the clock does not advance.
-func TestSecondRecoveryReusesNoRevisionOfTheFirst(t *testing.T) {
-	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, LastRevision: 1 << 50})
-	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
-	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
-	previousBase := domain.Revision(1 << 50)
-	for range 3 {
-		var err error
-		reports[0], err = InspectDisk(disk)
-		require.NoError(t, err)
-		reports[0].Catalog = nil // No replica of the catalog survives.
-		options.ClusterID++
-		plan, err := BuildPlan(reports, options)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, plan.State.Sequencer.Base, previousBase+cluster.RevisionJump)
-		require.NoError(t, ApplyPlan(disk, plan))
-		previousBase = plan.State.Sequencer.Base
-	}
-}
-
 func TestFinishedFillStaysFinished(t *testing.T) {
 	for _, staleIndex := range []int{0, 1} {
 		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
@@ -145,6 +127,18 @@ func TestFinishedFillStaysFinished(t *testing.T) {
 		plan, err := BuildPlan(reports, options)
 		require.NoError(t, err)
 		require.False(t, plan.State.IsFillingKey("a"))
+	}
+}
+
+// No node has stored the end of the fill.
+func TestOnlyASealedFillIsFinished(t *testing.T) {
+	for expectedText, sealedSpans := range map[string][]keyspace.Span{"has written all its objects": allSpans, "stay refused until you run `kshard recover shard 5`": lowerSpans} {
+		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, SealedSpans: sealedSpans})
+		reports[1].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsFilling: true}}
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.Equal(t, slices.Equal(sealedSpans, lowerSpans), plan.State.IsFillingKey("a"))
+		require.Contains(t, strings.Join(plan.Actions, "\n"), expectedText)
 	}
 }
 
@@ -168,18 +162,6 @@ func TestOldDiskCountsTowardNoMajority(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, test.expectsLoss, plan.MayLoseKeys, name)
 	}
-}
-
-func TestMinRevisionRaisesTheBaseWithinItsLimit(t *testing.T) {
-	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
-	options.MinRevision = 1 << 50
-	plan, err := BuildPlan(reports, options)
-	require.NoError(t, err)
-	require.Equal(t, options.MinRevision+cluster.RevisionJump, plan.State.Sequencer.Base)
-	require.Greater(t, plan.State.CompactRevision, options.MinRevision+1, "a watch from the next revision must expire")
-	options.MinRevision = cluster.MaxRevision / 2
-	_, err = BuildPlan(reports, options)
-	require.ErrorContains(t, err, "--min-revision is")
 }
 
 func TestUnfinishedIngestStaysClosedToClients(t *testing.T) {
@@ -318,7 +300,7 @@ func TestPlanKeepsTheActiveFormatVersion(t *testing.T) {
 
 func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
 	reports, options := buildRollbackInput(6)
-	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	disk := Disk{Node: 1, Time: planTime, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
 	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
 	for round := range 3 {
 		report, err := InspectDisk(disk)
@@ -326,7 +308,8 @@ func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
 		if round == 0 {
 			report.WitnessedSequences = reports[0].WitnessedSequences
 		}
-		reports[0] = report
+		disk.Time = disk.Time.Add(cluster.FloorDelay)
+		reports[0], options.Time = report, disk.Time
 		plan, err := BuildPlan(reports, options)
 		require.NoError(t, err)
 		require.NotNil(t, plan.State.FindRecovery(1), "round %d", round)
@@ -337,7 +320,7 @@ func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
 
 func TestBootRecordShowsTheAgeOfAnInspectedDisk(t *testing.T) {
 	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
-	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1)), BootRecord: &world.BootRecord{}}
+	disk := Disk{Node: 1, Time: planTime, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1)), BootRecord: &world.BootRecord{}}
 	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
 	inspectDisk := func() Report {
 		report, err := InspectDisk(disk)
@@ -361,31 +344,10 @@ func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
 	require.True(t, cluster.IsReplacedCluster(reports[1].ClusterID, plan.State.ClusterID))
 }
 
-func TestPlanThatNoNodeHasRunCausesNoFurtherJump(t *testing.T) {
-	reports, options := buildRollbackInput(5)
-	reports, options.Nodes = reports[:3], options.Nodes[:3] // The operator has removed node 4.
-	requireNoFurtherJump(t, reports, options)
-	reports, options = buildInput(replica.Summary{OwnedSpans: allSpans})
-	requireNoFurtherJump(t, reports, options)
-}
-
-func requireNoFurtherJump(t *testing.T, reports []Report, options Options) {
-	first, err := BuildPlan(reports, options)
-	require.NoError(t, err)
-	for index := range reports {
-		reports[index].PlannedClusterID, reports[index].PlannedRevision = first.State.ClusterID, first.State.Sequencer.Base
-	}
-	reports[0].Catalog = &first.State
-	second, err := BuildPlan(reports, options)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, second.State.Sequencer.Base, first.State.Sequencer.Base)
-	require.Less(t, second.State.Sequencer.Base, first.State.Sequencer.Base+cluster.RevisionJump)
-}
-
 func TestNewCoordinatorRefusesARolledBackDisk(t *testing.T) {
 	reports, options := buildRollbackInput(5)
 	reports[1].WitnessedSequences = reports[0].WitnessedSequences
-	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	disk := Disk{Node: 1, Time: planTime, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
 	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
 	var err error
 	reports[0], err = InspectDisk(disk)
@@ -396,18 +358,6 @@ func TestNewCoordinatorRefusesARolledBackDisk(t *testing.T) {
 	reports[0], err = InspectDisk(disk)
 	require.NoError(t, err)
 	require.True(t, isRolledBack(reports[3], reports[:1]))
-}
-
-func TestPlanForReplacedDisksContinuesAboveTheReplacingCluster(t *testing.T) {
-	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
-	options.Time = time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)
-	replacing, err := BuildPlan(reports, options)
-	require.NoError(t, err)
-	reports[1].ReplacingClusterID, options.Time = replacing.State.ClusterID, options.Time.Add(-24*time.Hour)
-	plan, err := BuildPlan(reports, options)
-	require.NoError(t, err)
-	require.Greater(t, plan.State.Sequencer.Base, replacing.State.Sequencer.Base+cluster.RevisionJump)
-	require.True(t, cluster.IsReplacedCluster(replacing.State.ClusterID, plan.State.ClusterID))
 }
 
 func TestSuspectReplicaWithTheRequiredLogFoundsASuccessorIfAVoterIsLost(t *testing.T) {

@@ -10,19 +10,27 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
 // maxPutCount is the number of concurrent puts. Each object gets its own put and so its own revision.
 const maxPutCount = 128
 
-// LoadFile puts the objects of file into an empty etcd, with new revisions. Unless
-// allowsLowerRevisions is set, etcd's revision must already be above every revision that clients of
-// the backup's cluster, of one restore, or of its successors in floorlog can have seen.
-// It changes nothing before it has checked the whole file.
-func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bool, reporter Reporter) (Result, error) {
+// LoadOptions control the revisions of a load into etcd.
+type LoadOptions struct {
+	// MinRevision is that of cluster.FloorEvidence.
+	MinRevision domain.Revision
+	// BumpValidity is the time for which a load accepts the --bump-revision that a refusal has printed.
+	BumpValidity time.Duration
+}
+
+// MaxBumpValidity bounds LoadOptions.BumpValidity, and so the wait at the end of a load.
+const MaxBumpValidity = time.Hour
+
+// LoadFile puts the objects of file into an empty etcd, with new revisions. etcd's revision must already be at or above
+// cluster.SelectFloor. It changes nothing before it has checked the whole file. Once it has written, it returns
+// only when the clock has reached etcd's revision, also after a failure, so that any later cluster continues above it.
+func (e *Etcd) LoadFile(ctx context.Context, file *File, options LoadOptions, reporter Reporter) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e.startUncheckedMonitor(ctx)
@@ -33,27 +41,46 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bo
 	if len(response.Kvs) > 0 {
 		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
 	}
-	startTime := time.Now()
-	recordedFloor, err := floorlog.ReadFloor([]uint64{file.Manifest.ClusterID}, startTime)
+	clock, err := startFloorClock(file.getFloorEvidence(options.MinRevision))
 	if err != nil {
-		reporter.ReportMessage("warning: with --to-etcd, raise --bump-revision instead of --min-revision: %v", err)
+		return Result{}, err
 	}
-	floor := max(cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, startTime), recordedFloor)
-	isAboveFloor := e.revision >= floor
-	if !isAboveFloor && !allowsLowerRevisions {
-		// floor grows with time. The jump keeps bumpRevision above it for six days.
-		bumpRevision := floor + cluster.RevisionJump
-		return Result{}, fmt.Errorf(`etcd is at revision %d, so resourceVersions would go backwards and running clients would miss changes. Recreate its members from an empty snapshot:
-  etcdctl snapshot save empty.db
-  etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...
-or pass --allow-lower-revisions if every kubelet and controller will be restarted`, e.revision, bumpRevision)
+	revision := domain.Revision(response.Header.Revision)
+	if err := checkBumpedRevision(revision, clock, options.BumpValidity); err != nil {
+		return Result{}, err
 	}
 	result, err := file.Verify(ctx, reporter)
 	if err != nil {
 		return result, err
 	}
+	const fenceWriteCount = 2
+	lastRevision := revision + domain.Revision(result.ObjectCount) + fenceWriteCount
+	readyTime := clock.findTime(lastRevision).Add(time.Second).UTC().Format(time.RFC3339)
+	reporter.ReportMessage("the clock reaches etcd's revision at %s; this command waits until then", readyTime)
+	err = e.copyObjects(ctx, file, reporter)
+	if waitErr := clock.waitForRevision(ctx, lastRevision); waitErr != nil {
+		err = errors.Join(err, fmt.Errorf("%w; start no API server on this etcd before %s", waitErr, readyTime))
+	}
+	return result, err
+}
+
+// checkBumpedRevision returns the instructions for the operator unless a load can use an etcd at revision.
+func checkBumpedRevision(revision domain.Revision, clock floorClock, validity time.Duration) error {
+	consequence := "resourceVersions would go backwards and running clients would miss changes"
+	if revision > clock.floor+cluster.CountRevisions(MaxBumpValidity+cluster.ClockTolerance) {
+		consequence = fmt.Sprintf("it is more than %v ahead of the clock and a later restore would continue below it", MaxBumpValidity)
+	} else if revision >= clock.floor {
+		return nil
+	}
+	return fmt.Errorf(`etcd is at revision %d, so %s. Recreate its members from an empty snapshot of a new etcd:
+  etcdctl snapshot save empty.db
+  etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...
+Then repeat this command within %v; --bump-validity changes that time`, revision, consequence, clock.floor+cluster.CountRevisions(validity), validity)
+}
+
+func (e *Etcd) copyObjects(ctx context.Context, file *File, reporter Reporter) error {
 	var expected setDigest
-	err = e.runWithFence(ctx, func(isFenceHeld clientv3.Cmp) error {
+	err := e.runWithFence(ctx, func(isFenceHeld clientv3.Cmp) error {
 		leases := newLeaseGranter(e)
 		_, err := visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
 			return leases.writeObjects(ctx, page, func(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
@@ -66,17 +93,9 @@ or pass --allow-lower-revisions if every kubelet and controller will be restarte
 		err = e.verifyValues(ctx, file.Manifest.KeyPrefix, &expected, reporter)
 	}
 	if err != nil {
-		return result, fmt.Errorf("%w\netcd holds part of the backup; stop its other clients, recreate it and repeat the command", err)
+		return fmt.Errorf("%w\netcd holds part of the backup; stop its other clients, recreate it and repeat the command", err)
 	}
-	// A later restore exceeds a lower revision without a record, and could not exceed one that CheckMinRevision refuses.
-	if isAboveFloor && cluster.CheckMinRevision(e.revision) == nil {
-		// Unrelated etcd clusters with the same peer URLs share an ID, so the record has zero instead.
-		record := floorlog.Record{ClusterIDs: []uint64{0, file.Manifest.ClusterID}, Floor: e.revision, Time: startTime, FormatVersion: codec.Version5}
-		if err := floorlog.AppendRecord(record); err != nil {
-			reporter.ReportMessage("warning: %v", err)
-		}
-	}
-	return result, nil
+	return nil
 }
 
 func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *setDigest, reporter Reporter) error {

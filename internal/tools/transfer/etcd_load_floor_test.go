@@ -3,7 +3,6 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,14 +18,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
-	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
-const loadedClusterID, loadedCeiling = 7, 100 * cluster.RevisionJump
+const loadedClusterID, loadedCeiling = 7, 1 << 20
+
+const testBumpValidity = 3 * time.Second
 
 // emptyMember answers the calls of a load without objects.
 type emptyMember struct {
@@ -74,7 +72,7 @@ func loadEmptyBackup(t *testing.T, revision domain.Revision, options ...grpc.Ser
 	etcd, err := ConnectEtcd(t.Context(), []string{listener.Addr().String()}, nil, time.Minute)
 	require.NoError(t, err)
 	defer etcd.Close()
-	_, err = etcd.LoadFile(t.Context(), file, false, silentReporter{})
+	_, err = etcd.LoadFile(t.Context(), file, LoadOptions{BumpValidity: testBumpValidity}, silentReporter{})
 	return err
 }
 
@@ -86,39 +84,22 @@ func parseBumpRevision(t *testing.T, refusal error) domain.Revision {
 	return domain.Revision(revision)
 }
 
-func TestLoadRequiresARevisionAboveARecordedRecovery(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	initialRevision := parseBumpRevision(t, loadEmptyBackup(t, 1))
-	recovery := floorlog.Record{ClusterIDs: []uint64{8, loadedClusterID}, Floor: initialRevision + 60*cluster.RevisionJump, Time: time.Now().Add(-time.Hour), FormatVersion: codec.Version5}
-	require.NoError(t, floorlog.AppendRecord(recovery))
-	raisedRevision := parseBumpRevision(t, loadEmptyBackup(t, initialRevision))
-	require.Greater(t, raisedRevision, recovery.Floor)
-	require.NoError(t, loadEmptyBackup(t, raisedRevision))
+func TestLoadRefusesARevisionBehindOrFarAheadOfTheClock(t *testing.T) {
+	for offset, expected := range map[time.Duration]string{cluster.ClockTolerance: "would go backwards", 2 * MaxBumpValidity: "ahead of the clock"} {
+		require.ErrorContains(t, loadEmptyBackup(t, cluster.ComputeClockRevision(time.Now().Add(offset))), expected)
+	}
 }
 
-func TestLoadRecordsItsRevisionForLaterRestores(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	revision := parseBumpRevision(t, loadEmptyBackup(t, 1)) + 60*cluster.RevisionJump
+func TestLoadEndsAfterTheClockHasPassedItsRevision(t *testing.T) {
+	t.Parallel()
+	revision := parseBumpRevision(t, loadEmptyBackup(t, 1))
 	require.NoError(t, loadEmptyBackup(t, revision))
-	floor, err := floorlog.ReadFloor([]uint64{loadedClusterID}, time.Now())
-	require.NoError(t, err)
-	require.Greater(t, floor, revision)
-	unrelatedFloor, err := floorlog.ReadFloor([]uint64{0, 9}, time.Now())
-	require.NoError(t, err)
-	require.Zero(t, unrelatedFloor)
+	require.Greater(t, cluster.ComputeClockRevision(time.Now()), revision)
+	require.ErrorContains(t, loadEmptyBackup(t, revision), "would go backwards")
 }
 
-func TestLoadRequiresARevisionAboveAnUnrecordedRestore(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	restoreFloor := cluster.ComputeRestoreFloor(loadedCeiling, time.Time{}, time.Now())
-	bumpRevision := parseBumpRevision(t, loadEmptyBackup(t, restoreFloor-1))
-	require.GreaterOrEqual(t, bumpRevision, restoreFloor+cluster.RevisionJump)
-	require.LessOrEqual(t, bumpRevision, cluster.ComputeRestoreFloor(loadedCeiling, time.Time{}, time.Now())+cluster.RevisionJump)
-	require.NoError(t, loadEmptyBackup(t, bumpRevision))
-}
-
-func TestKnownIssueFailedLoadRecordsNoFloor(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
+func TestFailedLoadEndsAfterTheClockHasPassedItsRevision(t *testing.T) {
+	t.Parallel()
 	var hasStarted atomic.Bool
 	addForeignKey := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := handler(ctx, request)
@@ -131,10 +112,6 @@ func TestKnownIssueFailedLoadRecordsNoFloor(t *testing.T) {
 	}
 	revision := parseBumpRevision(t, loadEmptyBackup(t, 1))
 	require.ErrorContains(t, loadEmptyBackup(t, revision, grpc.UnaryInterceptor(addForeignKey)), "stop its other clients")
-	floor, err := floorlog.ReadFloor([]uint64{loadedClusterID}, time.Now())
-	require.NoError(t, err)
-	if floor <= revision {
-		err = fmt.Errorf("the recorded floor %d is below the load's revision %d", floor, revision)
-	}
-	knownissue.ExpectFailure(t, err, "below the load's revision")
+	require.Greater(t, cluster.ComputeClockRevision(time.Now()), revision)
+	require.ErrorContains(t, loadEmptyBackup(t, revision), "would go backwards")
 }

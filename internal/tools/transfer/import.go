@@ -37,6 +37,7 @@ type importer struct {
 	ImportOptions
 	source *Etcd
 	target *Cluster
+	clock  floorClock
 	// targetState is the result of the last refreshTargetState. The operator may change the settings.
 	targetState *cluster.State
 	reporter    Reporter
@@ -77,6 +78,10 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if source.clusterID == c.state.ClusterID {
 		return Result{}, errors.New("--source-endpoints and --endpoints name the same cluster")
 	}
+	clock, err := c.startImportClock(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The monitor outlasts an interruption, so that releaseSource avoids failing members.
@@ -100,7 +105,7 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
 	}
-	i := &importer{sizes: sizeCheck{cluster: c}, monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
+	i := &importer{clock: clock, sizes: sizeCheck{cluster: c}, monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
 		return result, fmt.Errorf("%w\n%s", explainInterruption(err), i.releaseSource(ctx))
@@ -164,6 +169,10 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 		historyFloor = ingest.ImportWithoutHistory
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
+	// An earlier cluster may have continued from the same source.
+	if _, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.clock.getRevision()}); err != nil {
+		return result, err
+	}
 	i.fence = fencePermanent
 	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
 	return result, err

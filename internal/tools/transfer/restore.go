@@ -4,32 +4,25 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
-	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
-// Restore loads file into the empty cluster, which then continues above minRevision and above
-// every revision of the backup's cluster. It changes nothing before it has checked the whole file.
+// Restore loads file into the empty cluster, which then continues above minRevision and above every earlier
+// cluster; see cluster.SelectFloor. It changes nothing before it has checked the clocks and the whole file.
 func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Revision, reporter Reporter) (Result, error) {
-	result, now := Result{Revision: file.Manifest.Revision}, time.Now()
-	if err := cluster.CheckMinRevision(minRevision); err != nil {
+	result := Result{Revision: file.Manifest.Revision}
+	reading, err := c.readGatewayClock(ctx)
+	if err != nil {
 		return result, err
 	}
-	clusterIDs := []uint64{c.GetID(), file.Manifest.ClusterID}
-	floor, err := floorlog.ReadFloor(clusterIDs, now)
+	clock, err := startFloorClock(file.getFloorEvidence(minRevision, reading))
 	if err != nil {
-		reporter.ReportMessage("warning: %v", err)
-	}
-	floor = max(floor, cluster.ComputeRevisionFloor(minRevision, now), cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, now))
-	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
-		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
+		return result, err
 	}
 	if err := c.CheckKeyPrefix(file); err != nil {
 		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
@@ -40,14 +33,14 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 		return result, err
 	}
 	if result.Totals, err = c.storeSnapshot(ctx, id, file.interleavePages(), reporter); err == nil {
-		reporter.ReportMessage("verifying the stored keys")
-		err = c.verifyStoredVersions(ctx, id, floor, &expected)
+		err = clock.waitForRevision(ctx, clock.floor)
 	}
 	if err == nil {
-		if err := floorlog.AppendRecord(floorlog.Record{ClusterIDs: clusterIDs, Floor: floor, Time: now, FormatVersion: c.state.GetFormatVersion()}); err != nil {
-			reporter.ReportMessage("warning: %v", err)
-		}
-		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
+		reporter.ReportMessage("verifying the stored keys")
+		err = c.verifyStoredVersions(ctx, id, clock.floor, &expected)
+	}
+	if err == nil {
+		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: clock.getRevision(), HistoryFloor: -1})
 	}
 	return result, explainInterruption(err)
 }
