@@ -7,4 +7,4 @@
 - **Notes:** The order of two restores cannot be had without a clock or the operator, since the second has no other evidence of the first. It still needs `--min-revision` if the clock went back, if the first cluster stayed in format 4, or if the backup is several restores old.
 - **Cost:** While the catalog cannot commit, writes go on for at least 65,000 writes plus a quarter of those since the last coordinator restart, where they had 16 million. The ceiling is raised about every 65,000 writes.
 - **Test:** `TestRestartsDoNotOutrunTheRestoreFloor` (catalog), `TestRevisionOfAnotherRestoreCountsAsReplaced` (base/cluster).
-- **Open:** `TestKnownIssueOldDataContinuesBelowALaterRestore` shows the cases that need `--min-revision` unless [the record of floors](../revision-floors.md) has the earlier commands.
+- **Later:** [the clock rule](../revision-floors.md) replaced the jumps, and fixed the remaining cases.

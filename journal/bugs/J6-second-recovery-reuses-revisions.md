@@ -7,4 +7,4 @@
 - **Notes:** A disk stores no wall time. If the number of jumps falls between two recoveries that share no disk, which happens once in six days, the second starts about 2^40 lower: its revisions are distinct and old watches expire, but only `--min-revision` makes them higher.
 - **Cost:** Such a recovery skips up to 2^41 revisions instead of 2^40.
 - **Test:** `TestRecoveriesOfARestoredClusterStayAboveEachOther`, `TestRestoresOfDifferentBackupsStayAboveEachOther` (base/cluster).
-- **Open:** `TestKnownIssueOldDataContinuesBelowALaterRestore` shows the cases that need `--min-revision` unless [the record of floors](../revision-floors.md) has the earlier commands.
+- **Later:** [the clock rule](../revision-floors.md) replaced the jumps, and fixed the remaining cases.

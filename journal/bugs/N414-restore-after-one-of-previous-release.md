@@ -1,6 +1,6 @@
 # N414: a restore continues below a recent one that v0.4.0 ran
 
-**Found by** [a model tester](../testers/upgrade-procedures.md) of upgrades. **State:** open.
+**Found by** [a model tester](../testers/upgrade-procedures.md) of upgrades. **State:** fixed by [the clock rule](../revision-floors.md), which also replaced the tests below.
 
 - **How it showed:** v0.4.0 restored a backup, that cluster was upgraded, and this release restored the file again at once. Its revisions were about 508 million lower, and a watch stayed silent (`restore-after-old-restore-lowers-revisions.py`).
 - **Cause:** that of [F17](F17-second-restore-reuses-revisions.md). Before format version 5, each start of a coordinator skips 2^28 revisions, or 134 s of the clock's term, and v0.4.0 writes no [record of its floor](../revision-floors.md).

@@ -1,6 +1,6 @@
 # N432: `restore` of v0.4.0 continues below a restore by this release
 
-**Found by** [a model tester of upgrades](../testers/upgrade-procedures.md), as a lead. **State:** the documented procedure is fixed. Open without `--min-revision`.
+**Found by** [a model tester of upgrades](../testers/upgrade-procedures.md), as a lead. **State:** closed. A released program cannot change, so a return to one needs `--min-revision`. The test is deleted.
 
 - **How it showed:** this release restored the backup of a cluster that had itself just been restored. Then v0.4.0 restored the same file, as docs/upgrades.md prescribed for going back.
   Its revisions were 2^40 lower, and a watch from an acknowledged revision neither expired nor got the next write.
