@@ -182,3 +182,14 @@ A model reviewer read the changes up to a320471, and restored two checks.
 | `TestGatewayThatLosesLargeMessagesStaysWithdrawn`, the watch model, the helpers of `test/tools` | Extracted helpers and additions, with the same inputs and checks. |
 | `check-record.py`, `routed_cluster.py`, `stalled-shard-exhausts-api-server.py` | New options with the former defaults. Only the new fault `compound` newly excuses a resolved alarm. |
 | Two tests in `etcd_load_floor_test.go` (2d20ce9a, by a model tester) | `TestLoadRecordsItsRevisionForLaterRestores` is as strict. **`TestLoadRequiresARevisionAboveARecordedRecovery` was less strict:** it lost its exact comparison with the ceiling, and the new test's floor rounds a ceiling of 100 like one of 1. A mutant that reads `Manifest.Revision` instead of `Manifest.Ceiling` failed before, and then passed the package. It fails again with `loadedCeiling` at `100 * cluster.RevisionJump`, which the tests now have. Three other mutants fail before and after. |
+
+## The import's fence and unverified results
+
+| Test | Change |
+|---|---|
+| `TestImportWaitsForClientsOfUnavailableMember`, `TestImportWaitsForPausedMemberOutsideItsEndpoints`, `TestReturnOfOneMemberRestartsQuietPeriod`, `etcd_members_test.go` | Deleted with the extensions of the quiet period. `TestImportFencesMemberThatWasDownAtTheCutover` requires that such a member refuses writes. |
+| `TestOutageRestartsQuietPeriod` | It no longer expects an extension for an election or a backoff. |
+| `TestImportFailsIfEtcdIsWrittenWhileItFinishes` | It first requires the fence, and disarms it for the write. |
+| `TestPermanentlySlowCorrectionsFailTheImportUnlessAccepted`, `TestOwnersAreCheckedAfterRecoveryOfTwoShards` | They expect a failure in place of a warning. |
+| `TestUndoDetectsEveryControllerManager` | It passes `--accept-unverified`, because all its values are encrypted. |
+| The tests of the undo and the import in format 4 | Deleted with that format. `TestLateCopyOfACreationIsRefusedAfterADeletion` keeps the case of format 5. |
