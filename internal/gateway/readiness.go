@@ -41,7 +41,7 @@ func (g *Gateway) checkReadiness() error {
 	switch state := g.getState(); {
 	case state.IsIngesting:
 		return errIngesting
-	case len(state.Routing) == 0 || g.GetKnownRevision() == 0:
+	case len(state.Routing) == 0 || g.GetKnownRevision() == 0 || state.NeedsMigration():
 		return errStarting
 	}
 	return nil

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -54,7 +53,7 @@ func (r *scopeBoundReader) readBounds() {
 func (g *Gateway) readSequencer(span keyspace.Span, done func(freshRevision)) {
 	state, r := g.getState(), g.scopeBounds
 	scope := state.GetLayout().FindSpanScope(span)
-	if scope.Type == "" || !state.Sequencer.HasBounds || !g.loop.IsVersionActive(codec.Version4) {
+	if scope.Type == "" || !state.Sequencer.HasBounds {
 		g.dependencies.Revisions.FetchRevision(func(revision domain.Revision) { done(freshRevision{current: revision}) })
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -79,7 +80,7 @@ func newSyntheticStore(t *testing.T, options Options, value []byte) *syntheticSt
 	s.node = s.StartNode(1)
 	s.node.Run(func() {
 		s.gateway = New(s.node.Loop, Dependencies{View: s.view, Shards: s, Revisions: s}, options)
-		s.view.Publish(&cluster.State{Version: 1, KeyPrefix: keyspace.DefaultPrefix, Routing: routing})
+		s.view.Publish(&cluster.State{FormatVersion: codec.MaxVersion, Version: 1, KeyPrefix: keyspace.DefaultPrefix, Routing: routing})
 	})
 	return s
 }

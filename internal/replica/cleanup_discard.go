@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -86,7 +85,7 @@ func (d *discarder) proposeSteps(creditCount int) {
 }
 
 func (d *discarder) newStep(revision domain.Revision, limit int) *discardCommand {
-	return &discardCommand{CompactRevision: revision, Limit: limit, TracksUntypedKeys: d.loop.IsVersionActive(codec.Version5)}
+	return &discardCommand{CompactRevision: revision, Limit: limit, TracksUntypedKeys: true}
 }
 
 func (d *discarder) proposePeriodicStep(step *discardCommand, interval time.Duration) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -38,7 +37,7 @@ func (l *leader) handleDeletion(caller eventloop.Caller, request *wire.DeletionR
 	done := func(result *applyResult) { l.replyToDeletion(caller, step, getResultStatus(result)) }
 	if step.isApplied(&l.state.deletions) {
 		l.replyToDeletion(caller, step, wire.StatusOK)
-	} else if !l.loop.IsVersionActive(codec.Version5) || l.isIngesting() || !step.isAllowed(&l.state) || !l.proposals.propose(step, done) {
+	} else if l.isIngesting() || !step.isAllowed(&l.state) || !l.proposals.propose(step, done) {
 		l.refuse(caller, wire.StatusBusy)
 	}
 }

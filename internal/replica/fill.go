@@ -32,7 +32,7 @@ func (*sealFillCommand) apply(a *applier, _ *mvcc.Writer, result *applyResult) e
 
 func (l *leader) handleSealFill(caller eventloop.Caller, _ *wire.SealFillRequest) {
 	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
-	if !l.loop.IsVersionActive(codec.Version4) || !l.proposals.propose(&sealFillCommand{}, done) {
+	if !l.proposals.propose(&sealFillCommand{}, done) {
 		l.refuse(caller, wire.StatusBusy)
 	}
 }

@@ -45,9 +45,5 @@ func (m *amendIngestCommand) apply(a *applier, writer *mvcc.Writer, result *appl
 }
 
 func (l *leader) handleAmendIngest(caller eventloop.Caller, request *wire.AmendIngestRequest) {
-	if !l.loop.IsVersionActive(codec.Version5) {
-		l.refuse(caller, wire.StatusBusy)
-		return
-	}
 	l.proposeIngestEntry(caller, request.ID, &amendIngestCommand{ID: request.ID, CompleteRevision: request.CompleteRevision, Deadlines: request.Deadlines}, false)
 }

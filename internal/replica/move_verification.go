@@ -68,7 +68,7 @@ func sumChecksums(versions []domain.StoredVersion) (sum uint64) {
 // confirmExport passes done StatusOK if another replica has the stored versions of export, or else StatusBusy.
 func (s *moveSource) confirmExport(move domain.MoveID, export *chunkExport, done func(wire.Status)) {
 	request, nodes := &export.storedPart, s.group.ListOtherVoterNodes()
-	if len(nodes) == 0 || !s.loop.IsVersionActive(codec.Version5) || request.ScanBytes == 0 && !request.HasStoredTail {
+	if len(nodes) == 0 || request.ScanBytes == 0 && !request.HasStoredTail {
 		done(wire.StatusOK)
 		return
 	}

@@ -41,7 +41,7 @@ func (q *proposalQueue) propose(body command, done func(*applyResult)) bool {
 	if q.hasResigned || (!failpoint.IsEnabled("altered-move-chunk-is-committed") && q.hasAlteredVersion(body)) {
 		return false
 	}
-	entry := &logEntry{elapsed: q.getElapsed(), command: body, countsRecreations: true, addsKeyChecksums: q.loop.IsVersionActive(codec.Version5)}
+	entry := &logEntry{elapsed: q.getElapsed(), command: body, countsRecreations: true, addsKeyChecksums: true}
 	// codec.Append would encode the entry twice to find its version.
 	data, err := codec.AppendInVersion((*q.buffer)[:0], q.loop.GetActiveVersion(), entry)
 	if err != nil {

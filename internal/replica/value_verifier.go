@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -80,8 +79,7 @@ func verifyAll[T any](items []T, verifyItem func(*T) bool) bool {
 // That gateway then sends its own copy again.
 func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
 	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		// The node may lack the catalog's ChecksumRevision, but the sequencer's reply has told it the format version.
-		isOutdated := payload.LacksChecksum(pending.write.Value) && l.loop.IsVersionActive(codec.Version4)
+		isOutdated := payload.LacksChecksum(pending.write.Value)
 		if version := (domain.KeyValue{Key: pending.write.Key, Value: pending.write.Value}); !isOutdated && (failpoint.IsEnabled("altered-write-is-committed") || l.proposals.verifyReceivedVersion(&version)) {
 			return false
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
-var checkedValue = payload.EncodeInVersion(codec.Version4, testKey, []byte("value"))
+var checkedValue = payload.EncodeWithChecksum(testKey, []byte("value"))
 
 func (c *testCluster) putCheckedValue() domain.KeyValue {
 	request := c.newPutRequest()

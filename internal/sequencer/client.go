@@ -151,7 +151,7 @@ func (c *Client) Advance(floor domain.Revision, done func()) {
 // GetKnownRevision returns the highest result so far, or zero.
 func (c *Client) GetKnownRevision() domain.Revision { return c.knownRevision }
 
-// GetCompactRevision returns the highest compaction revision that a member has reported, or zero before codec.Version5.
+// GetCompactRevision returns the highest compaction revision that a member has reported.
 // Once an allocation has completed, it covers each compaction that a majority of the members knew at its start.
 func (c *Client) GetCompactRevision() domain.Revision { return c.compactRevision }
 

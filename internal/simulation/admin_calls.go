@@ -30,11 +30,19 @@ type adminOutcome struct {
 // callAdmin calls the controller through a gateway, as the commands do. An error must be retryable or
 // contain one of allowedRefusals.
 func callAdmin(s *simulation, task *eventloop.Task, method string, request, reply any, allowedRefusals ...string) adminOutcome {
+	var id admin.CallID
+	if admin.NeedsCallID(method) {
+		var progress admin.Progress
+		if outcome := callAdmin(s, task, admin.MethodProgress, admin.Goal{NeedsStartVersion: admin.NeedsStartVersion(method, request)}, &progress); outcome.err != nil {
+			return outcome
+		}
+		id = admin.CallID{Token: s.random.Uint64() | 1, CatalogVersion: progress.CatalogVersion, StartVersion: progress.StartVersion}
+	}
 	p, before := s.drawProcess(cluster.RoleGateway), s.getState()
 	// A follower may apply a change before the leader, which has then not acknowledged it.
 	leader := s.findLeader(before.FindShard(domain.CatalogShard)).process
 	isAcknowledged := leader == nil || leader.View.GetState().Version == before.Version
-	payload, err := admin.EncodeRequest(method, request)
+	payload, err := admin.EncodeCall(id, method, request)
 	if err != nil {
 		panic(err)
 	}

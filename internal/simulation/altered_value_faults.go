@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -26,19 +25,19 @@ func init() {
 // An alteration replaces valueText, which starts each result of createValue, with alteredText.
 const valueText, alteredText = "value ", "VALUE "
 
-// encodeValue converts a result of createValue to the stored form that a gateway uses for key in version.
-func encodeValue(version codec.Version, key string, stored []byte) []byte {
+// encodeValue converts a result of createValue to the stored form that a gateway uses for key.
+func encodeValue(key string, stored []byte) []byte {
 	value, err := payload.AppendDecoded(nil, stored)
 	if err != nil || len(stored) == 0 {
 		return stored
 	}
-	return payload.EncodeInVersion(version, key, value)
+	return payload.EncodeWithChecksum(key, value)
 }
 
 // alterValue alters the first value in data if that value has a checksum, and reports whether it did. In a
 // cluster that has always required checksums, it may also zero the header.
 func alterValue(s *simulation, data []byte) bool {
-	header := payload.EncodeInVersion(codec.Version4, "", nil)
+	header := payload.EncodeWithChecksum("", nil)
 	offset := bytes.Index(data, []byte(valueText))
 	// A zero is also the codec of a value without a checksum, after other fields that may resemble the header.
 	if offset < len(header) || data[offset-len(header)] != header[0] || data[offset-1] == 0 {
@@ -66,7 +65,7 @@ func injectAlteredMessages(s *simulation, task *eventloop.Task) (hasAltered bool
 // an empty disk at the same time, and then needs a snapshot.
 func injectAlteredValues(s *simulation, task *eventloop.Task) bool {
 	victim, shardID, id := drawIntactReplica(s)
-	if victim == nil || shardID == domain.CatalogShard || s.getState().GetFormatVersion() < codec.Version4 {
+	if victim == nil || shardID == domain.CatalogShard {
 		return false
 	}
 	victims, appliedIndex, alteredCount := []*machine{victim}, victim.process.Host.FindGroup(shardID).GetAppliedIndex(), 0

@@ -199,7 +199,7 @@ func (c *clients) callGateway(p *process, start func(finish func(err error) bool
 
 // sendWrite sends write and records the outcome. done is never called if p stops first.
 func (c *clients) sendWrite(p *process, write wire.Write, done func(*wire.WriteReply, error)) {
-	write.Value = encodeValue(p.Loop.GetActiveVersion(), write.Key, write.Value)
+	write.Value = encodeValue(write.Key, write.Value)
 	c.callGateway(p, func(finish func(error) bool) {
 		record, startTime := c.history.AddWrite(write), c.world.GetTime()
 		p.Gateway.Write(write, func(reply *wire.WriteReply, err error) {

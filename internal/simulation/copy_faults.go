@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -27,7 +26,7 @@ func init() {
 func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	victim, stale, holders := splitGroup(s, shard)
-	if !canLoseDisk(s, victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < codec.Version4 {
+	if !canLoseDisk(s, victim) || isReconfiguring(*shard) {
 		return false
 	}
 	s.crashMachines(stale...)
@@ -87,7 +86,7 @@ func injectOldDiskWithWipedWitness(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	wiped, stale, _ := splitGroup(s, catalog)
 	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < codec.Version4 {
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || isReconfiguring(*catalog) {
 		return false
 	}
 	s.crashMachines(stale...)

@@ -47,7 +47,7 @@ func (w *ingestWorkload) newIngestCommand(kind ingestKind, base domain.Revision)
 	}
 	for index, key := range keys {
 		revision := base + domain.Revision(index+1)
-		command.Versions = append(command.Versions, domain.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.clients.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
+		command.Versions = append(command.Versions, domain.KeyValue{Key: key, Value: encodeValue(key, w.clients.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
 	}
 	if kind == kindRestore {
 		return command

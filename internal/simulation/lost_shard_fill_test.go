@@ -156,7 +156,7 @@ func TestSealedFillAfterALostMajorityAcceptsOnlyItsExpiredObjects(t *testing.T) 
 		})
 		for index := range fill.KeyValues {
 			object := &fill.KeyValues[index]
-			object.Value, object.Lease, object.Deadline = encodeValue(w.getState().GetFormatVersion(), object.Key, object.Value), 1, time.Second
+			object.Value, object.Lease, object.Deadline = encodeValue(object.Key, object.Value), 1, time.Second
 		}
 		w.requireDataCall(task, fill)
 		w.requireDataCall(task, ingest.Request{Operation: ingest.SealFill, Shard: fill.Shard})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
@@ -17,7 +16,7 @@ func (s *simulation) hasRangeDeletions() bool { return s.options.Seed%3 == 2 }
 func (c *clients) runRangeDeleter(task *eventloop.Task) {
 	for ; !c.isStopping; task.Sleep(c.world.DrawDuration(0, time.Second)) {
 		p := c.drawProcess(cluster.RoleGateway)
-		if p == nil || p.View.GetState().GetFormatVersion() < codec.Version5 || p.requestCount >= maxOpenRequestCount/2 || c.isCheckingRecovery {
+		if p == nil || p.requestCount >= maxOpenRequestCount/2 || c.isCheckingRecovery {
 			continue
 		}
 		timeout := drawElement(c.random, c.drawSkewedDuration(time.Second), 2*time.Second, 2*time.Second)

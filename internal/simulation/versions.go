@@ -13,12 +13,11 @@ const activationDelay = 2 * time.Second
 
 func (s *simulation) startsInEarlierVersion() bool { return s.options.Seed%4 == 2 }
 
-// limitVersion makes a quarter of the seeds found their cluster in one of the earlier versions, because one gateway
+// limitVersion makes a quarter of the seeds found their cluster in the previous version, because one gateway
 // accepts no later one.
 func (s *simulation) limitVersion() {
 	if s.startsInEarlierVersion() {
-		const earlierVersionCount = uint64(codec.MaxVersion - codec.MinActiveVersion)
-		s.listMachines(cluster.RoleGateway)[0].maxVersion = codec.MinActiveVersion + codec.Version(s.options.Seed/8%earlierVersionCount)
+		s.listMachines(cluster.RoleGateway)[0].maxVersion = codec.MinActiveVersion
 	}
 }
 

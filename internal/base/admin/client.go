@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -72,7 +71,7 @@ func createToken() uint64 { return rand.Uint64() | 1 }
 
 // createCallID returns the zero ID for a read-only method, or if the controller is of a release without IDs.
 func (c *Client) createCallID(ctx context.Context, method string, body any) (CallID, error) {
-	if slices.Contains(readOnlyMethods, method) {
+	if !NeedsCallID(method) {
 		return CallID{}, nil
 	}
 	var progress Progress

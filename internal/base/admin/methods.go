@@ -31,6 +31,9 @@ const (
 // readOnlyMethods need no CallID. Every other method gets one, also a future one.
 var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop}
 
+// NeedsCallID reports whether a call of method may change the cluster.
+func NeedsCallID(method string) bool { return !slices.Contains(readOnlyMethods, method) }
+
 // NeedsStartVersion reports whether a late call of method with body could revert a later command.
 func NeedsStartVersion(method string, body any) bool {
 	methods := []string{MethodSplit, MethodMove, MethodCancel, MethodRemoveShard, MethodDrainNode, MethodSetRule, MethodClearRules, MethodSetBalancer, MethodSettings}

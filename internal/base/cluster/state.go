@@ -215,3 +215,6 @@ func findByID[T any, ID cmp.Ordered](sorted []T, id ID, getID func(*T) ID) *T {
 	}
 	return &sorted[index]
 }
+
+// NeedsMigration reports whether the state is from an earlier release, and awaits the activation of codec.MinActiveVersion.
+func (s *State) NeedsMigration() bool { return s.GetFormatVersion() < codec.MinActiveVersion }

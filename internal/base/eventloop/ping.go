@@ -29,12 +29,10 @@ func (m *ping) Code(c *codec.Codec) {
 func (*ping) GetKind() wire.Kind { return 123 }
 
 // Ping calls onReply if node, which must have a disk, answers through relay. It does not change the table of peers.
-// From format version 4 on, isLarge pads the request and the reply.
+// isLarge pads the request and the reply.
 func (l *Loop) Ping(node, relay domain.NodeID, isLarge bool, onReply func()) {
 	var request wire.Message = &ping{}
-	if !l.IsVersionActive(codec.Version4) {
-		request = &wire.LeaderRequest{}
-	} else if isLarge {
+	if isLarge {
 		request = &ping{Padding: pingPadding[:]}
 	}
 	l.CallThrough(relay, node, request, ProbeTimeout, func(_ wire.Message, err error) {

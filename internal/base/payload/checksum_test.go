@@ -7,19 +7,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 )
 
 const testKey = "/registry/pods/namespace-123/deployment-5d8f7c9b64-x7k2p"
 
 func TestEveryFlippedBitTruncationAndWrongKeyIsRefused(t *testing.T) {
 	for _, value := range [][]byte{{}, []byte("short"), bytes.Repeat([]byte("kubernetes"), 300)} {
-		stored := EncodeInVersion(codec.Version4, testKey, value)
+		stored := EncodeWithChecksum(testKey, value)
 		decoded, err := AppendVerified([]byte{}, testKey, stored)
 		require.NoError(t, err)
 		require.Equal(t, value, decoded)
-		require.Equal(t, EncodeInVersion(codec.Version3, testKey, value), RemoveChecksum(testKey, stored))
+		require.Equal(t, Encode(value), RemoveChecksum(testKey, stored))
 		require.Equal(t, stored, AddChecksum(testKey, Encode(value)))
 		require.False(t, IsIntact(testKey+"2", stored))
 		for length := 1; length < len(stored); length++ {
@@ -45,9 +43,9 @@ func TestVerifyStoredFormat(t *testing.T) {
 
 func FuzzChecksum(f *testing.F) {
 	f.Add("", []byte{codecCheckedSnappy})
-	f.Add(testKey, EncodeInVersion(codec.Version4, testKey, bytes.Repeat([]byte("kubernetes"), 30)))
+	f.Add(testKey, EncodeWithChecksum(testKey, bytes.Repeat([]byte("kubernetes"), 30)))
 	f.Fuzz(func(t *testing.T, key string, data []byte) {
-		decoded, err := AppendVerified(nil, key, EncodeInVersion(codec.Version4, key, data))
+		decoded, err := AppendVerified(nil, key, EncodeWithChecksum(key, data))
 		require.NoError(t, err)
 		require.Equal(t, string(data), string(decoded))
 
@@ -62,7 +60,7 @@ func BenchmarkIsIntact(b *testing.B) {
 	for _, size := range []int{256, 2 << 10, 16 << 10} {
 		value := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-		stored := EncodeInVersion(codec.Version4, testKey, value)
+		stored := EncodeWithChecksum(testKey, value)
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			b.SetBytes(int64(size))
 			b.ReportAllocs()

@@ -13,8 +13,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
-
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 )
 
 const (
@@ -35,18 +33,15 @@ const (
 // scratchPool holds worst-case output buffers, so that Encode allocates only the exact result.
 var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// EncodeInVersion returns the stored form of the value of key in a new slice. It compresses value only if
+// EncodeWithChecksum returns the stored form of the value of key in a new slice. It compresses value only if
 // that saves at least one eighth, so encrypted values cost nothing to read.
-func EncodeInVersion(version codec.Version, key string, value []byte) []byte {
-	if version < codec.Version4 {
-		return Encode(value)
-	}
+func EncodeWithChecksum(key string, value []byte) []byte {
 	stored := encodeBody(value, checkedHeaderSize, codecCheckedRaw, codecCheckedSnappy)
 	binary.LittleEndian.PutUint32(stored[1:], computeChecksum(key, stored))
 	return stored
 }
 
-// Encode is EncodeInVersion for the versions before 4, which have no checksum.
+// Encode returns the form without a checksum, which backups and format versions before 4 store.
 func Encode(value []byte) []byte { return encodeBody(value, 1, codecRaw, codecSnappy) }
 
 func encodeBody(value []byte, headerSize int, rawCodec, snappyCodec byte) []byte {

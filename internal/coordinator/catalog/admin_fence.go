@@ -4,7 +4,6 @@ import (
 	"errors"
 	"hash/fnv"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -12,8 +11,8 @@ import (
 // A fenced admin call keeps its ID through every retry of the operator's command. All its proposals have the
 // call's token as their session, and the catalog version from before its first copy as proposal.Since.
 //
-// The number of a proposal is a hash of its command, so the receipts apply each command at most once. From
-// codec.Version5 on, a last proposal with the number zero stores the reply. Its receipt is the fence: the state
+// The number of a proposal is a hash of its command, so the receipts apply each command at most once.
+// A last proposal with the number zero stores the reply. Its receipt is the fence: the state
 // machine refuses all further commands of the call. Once that receipt is evicted, proposal.Since is too old.
 
 func getFenceID(token uint64) domain.RequestID { return domain.RequestID{Session: token} }
@@ -63,9 +62,6 @@ func (c *Client) newProposal(task *eventloop.Task, name string, body []byte) pro
 func (c *Client) runFencedCall(task *eventloop.Task, request *fencedRequest) (reply []byte, err error) {
 	c.fencedRequests[task] = request
 	defer delete(c.fencedRequests, task)
-	if c.view.GetState().GetFormatVersion() < codec.Version5 {
-		return c.adminHandler(task, request.Method, request.Body)
-	}
 	// This command changes nothing. It keeps a late copy from changing the controller's memory.
 	if _, err = c.Execute(task, ReserveRevisions{}); err == nil {
 		reply, err = c.adminHandler(task, request.Method, request.Body)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/json"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
@@ -31,10 +30,10 @@ func (t *transaction) applyEncodedCommands(commands []encodedCommand) error {
 }
 
 // ExecuteWithReply applies the last commands of the AdminHandler that task runs, whose result on success is the JSON of reply.
-// For a fenced call from codec.Version5 on, one log entry applies commands and stores reply, so the handler never runs
+// For a fenced call, one log entry applies commands and stores reply, so the handler never runs
 // again after they have applied. Otherwise, it executes commands in order until one fails.
 func (c *Client) ExecuteWithReply(task *eventloop.Task, reply any, commands ...Command) (err error) {
-	if c.fencedRequests[task] == nil || c.view.GetState().GetFormatVersion() < codec.Version5 {
+	if c.fencedRequests[task] == nil {
 		for _, command := range commands {
 			if _, err = c.Execute(task, command); err != nil {
 				return err

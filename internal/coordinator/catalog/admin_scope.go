@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// An interrupted command has no reply that fences its call. So from codec.Version5 on, a call may overwrite the effect
+// An interrupted command has no reply that fences its call. So a call may overwrite the effect
 // of another command only if its client has run since that command started.
 //
 // Each command with an AdminScope starts by creating a catalog version, its start version. The state machine refuses a
@@ -96,7 +96,7 @@ type pendingRepetition struct {
 // repetitions that the call could supersede, so that a loop of fast commands does not starve a slow one.
 func (c *Client) EnterAdminScope(task *eventloop.Task, scope AdminScope) {
 	request, l := c.fencedRequests[task], c.leader
-	if request == nil || c.view.GetState().GetFormatVersion() < codec.Version5 {
+	if request == nil {
 		return
 	}
 	// A start version from before a catalog recovery may exceed the current version, and would then supersede all calls.

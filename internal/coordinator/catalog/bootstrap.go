@@ -142,7 +142,7 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 		}
 	}
 	founding.FormatVersion = findCommonVersion(replies)
-	founding.TracksLeases = founding.FormatVersion >= codec.Version5
+	founding.TracksLeases = true
 	// A pause of this process can expire the reports of this round.
 	hasClusterReply := slices.ContainsFunc(replies, func(reply *probeReply) bool { return reply != nil && reply.ClusterID != 0 })
 	switch report := cmp.Or(b.findReport(coordinators...), b.findReport()); {

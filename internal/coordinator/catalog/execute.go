@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -45,9 +44,7 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 
 // AnnounceStop records that this process is about to stop on purpose, so that the restart is not penalized.
 func (c *Client) AnnounceStop(task *eventloop.Task) {
-	if c.view.GetState().GetFormatVersion() >= codec.Version4 {
-		_, _ = c.Execute(task, announceStop{Node: c.loop.ID, StartID: c.lastRequestID.Session}) // After an error, the stop counts as a failure.
-	}
+	_, _ = c.Execute(task, announceStop{Node: c.loop.ID, StartID: c.lastRequestID.Session}) // After an error, the stop counts as a failure.
 }
 
 // StartMember implements sequencer.Catalog.

@@ -181,7 +181,7 @@ type Report struct {
 	IsLowOnSpace, IsNearFull bool
 	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
 	SpareBytes int64
-	// UsableBytes is what the disk can take before it is near full. Before format version 5, see codeSpareBytes.
+	// UsableBytes is what the disk can take before it is near full.
 	UsableBytes int64
 	Latencies   health.Sample
 	Alarms      []cluster.Alarm
@@ -212,7 +212,7 @@ func (m *Report) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsLowOnSpace)
 	c.CodeBool(&m.IsNearFull)
 	if c.HasVersion(codec.Version3) {
-		m.codeSpareBytes(c)
+		codec.CodeInt(c, &m.SpareBytes)
 		m.Latencies.Code(c)
 		codec.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
 		c.CodeBool(&m.LacksSequencer)
@@ -230,18 +230,6 @@ func (m *Report) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.UsableBytes)
 		c.CodeBool(&m.LacksMarks)
 		codec.CodeList(c, &m.RemovedShardDirectories, func(name *string, c *codec.Codec) { c.CodeString(name) })
-	}
-}
-
-// codeSpareBytes codes a SpareBytes of zero as the negated UsableBytes in format version 4, which has no field for that.
-// A controller of v0.4.0 takes a negative value for no spare space.
-func (m *Report) codeSpareBytes(c *codec.Codec) {
-	byteCount := m.SpareBytes
-	if byteCount == 0 && c.GetVersion() == codec.Version4 {
-		byteCount = -m.UsableBytes
-	}
-	if codec.CodeInt(c, &byteCount); c.IsDecoding() {
-		m.SpareBytes, m.UsableBytes = max(byteCount, 0), max(-byteCount, 0)
 	}
 }
 

@@ -25,6 +25,8 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 	var body json.RawMessage
 	if err == nil && request.Call.Token != 0 {
 		body, err = client.CallFencedAdmin(task, request.Call.Token, request.Call.CatalogVersion, request.Call.StartVersion, request.Method, request.Body, forwardTimeout)
+	} else if err == nil && admin.NeedsCallID(request.Method) {
+		err = fmt.Errorf("the call of %q has no ID, so a late copy could revert a later command; use the kshard program that the cluster runs", request.Method)
 	} else if err == nil {
 		body, err = client.CallAdmin(task, request.Method, request.Body, forwardTimeout)
 	}

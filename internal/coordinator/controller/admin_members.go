@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
@@ -76,9 +75,6 @@ func (c *adminController) removeShard(task *eventloop.Task, request admin.ShardR
 		}
 	}
 	command := catalog.DrainShard{Shard: request.Shard}
-	if !c.loop.IsVersionActive(codec.Version4) {
-		return goal, c.executeCommands(task, command.ListSteps(state)...)
-	}
 	return goal, c.executeCommands(task, command)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -45,9 +44,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 		Shard: shard.ID, Source: source.ID, SourceTerm: source.LastTerm, SourceIndex: source.LastIndex, Nodes: plan.Nodes,
 		IsFilling: request.IsFilling, Confirmation: request.Confirmation,
 	}
-	if state.GetFormatVersion() >= codec.Version4 {
-		command.HasSpans, command.Spans = true, plan.Spans
-	}
+	command.HasSpans, command.Spans = true, plan.Spans
 	result, err := c.Catalog.Execute(task, command)
 	if err != nil {
 		return plan, err

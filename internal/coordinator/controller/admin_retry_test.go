@@ -11,7 +11,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
@@ -101,14 +100,14 @@ func TestAbandonedCallDoesNotRevertALaterCall(t *testing.T) {
 }
 
 // The program of v0.4.0 sends no CallID, so nothing dates its call.
-func TestKnownIssueAbandonedCallWithoutIDRevertsALaterCall(t *testing.T) {
+func TestCallWithoutIDIsRefused(t *testing.T) {
 	c := startCluster(t, 1, 4)
 	payload, err := admin.EncodeRequest(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
 	require.NoError(t, err)
 	var goal admin.Goal
 	require.NoError(t, c.prepareCall(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})(&goal))
-	require.NoError(t, c.prepareDelivery(payload)(nil))
-	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodProgress, goal, nil), "was cancelled")
+	require.ErrorContains(t, c.prepareDelivery(payload)(nil), "has no ID")
+	require.NoError(t, c.callAdmin(admin.MethodProgress, goal, nil))
 }
 
 // A call that needs a repetition after each other call never finishes beside a loop of commands.

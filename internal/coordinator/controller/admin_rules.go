@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -188,9 +187,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 				}
 			}()
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
-			if c.loop.IsVersionActive(codec.Version4) {
-				commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
-			}
+			commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
 		}
 	}
 	// The aborts precede commands, because reply depends on their outcomes. planLock keeps the moves from restarting.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -44,9 +43,7 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	var rules []cluster.PlacementRule
 	for _, part := range assignParts(state.Routing, span, boundaries, shards) {
 		rule := cluster.PlacementRule{Prefix: part.Start, End: part.End, Shards: []domain.ShardID{part.Shard}, IsExclusive: parent.IsExclusive}
-		if state.GetFormatVersion() >= codec.Version5 {
-			rule.ParentShards = parent.Shards
-		}
+		rule.ParentShards = parent.Shards
 		rules = append(rules, rule)
 	}
 	var warnings []string

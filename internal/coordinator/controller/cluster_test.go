@@ -122,6 +122,9 @@ func (c *testCluster) runTask(body func(*eventloop.Task)) {
 }
 
 func (c *testCluster) callAdmin(method string, request, reply any) error {
+	if admin.NeedsCallID(method) {
+		return c.prepareCall(method, request)(reply)
+	}
 	payload, err := admin.EncodeRequest(method, request)
 	require.NoError(c.t, err)
 	c.runTask(func(task *eventloop.Task) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
@@ -31,9 +30,7 @@ func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
 	}
 	// A node that was down in the previous term stays so until its first heartbeat.
 	m.failures[node.ID] = failures
-	// Format version 3 has no announcement, so any stop may be a planned one.
-	mayBePlanned := m.isStopped(node) || !m.loop.IsVersionActive(codec.Version4) && !m.isDead(node.ID)
-	isDown := (m.isDown(node.ID) && !mayBePlanned && m.loop.GetTime() >= m.isolationEnd) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
+	isDown := (m.isDown(node.ID) && !m.isStopped(node) && m.loop.GetTime() >= m.isolationEnd) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
 	failures.Penalty = failures.Penalty.Update(now, isDown, limits)
 	m.failures[node.ID] = failures
 	return failures
@@ -72,7 +69,7 @@ func (m *nodeMonitor) recordFailures(task *eventloop.Task) {
 				command.Updates = append(command.Updates, catalog.FailureUpdate{Node: node.ID, Failures: failures})
 			}
 		}
-		if len(command.Updates) > 0 && m.loop.IsVersionActive(codec.Version4) {
+		if len(command.Updates) > 0 {
 			m.tryCommand(task, command)
 		}
 	}

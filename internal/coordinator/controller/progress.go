@@ -7,7 +7,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
@@ -18,7 +17,7 @@ var errGoalAbandoned = errors.New("the command was cancelled, or replaced by a l
 func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (admin.Progress, error) {
 	state := c.View.GetState()
 	switch {
-	case goal.NeedsStartVersion && state.GetFormatVersion() >= codec.Version5:
+	case goal.NeedsStartVersion:
 		return c.createStartVersion(task)
 	case goal.AddedShard != 0:
 		shard, err := findDataShard(state, goal.AddedShard)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
@@ -53,9 +52,6 @@ func (c *replicaController) repairReplicas(task *eventloop.Task) {
 
 // tryReplacement executes a command that was planned from the current view.
 func (c *replicaController) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
-	if !c.loop.IsVersionActive(codec.Version4) {
-		return c.tryCommand(task, command.ReplaceReplica)
-	}
 	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
 	return c.tryCommand(task, command)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
@@ -16,8 +15,6 @@ const (
 	repairStallTimeout = 30 * time.Second
 	// After maxSnapshotRestartCount restarts, the bytes of a snapshot no longer count as progress.
 	maxSnapshotRestartCount = 3
-	// minSnapshotBytesPerSecond extends the timeout before format version 5, in which leaders report no progress.
-	minSnapshotBytesPerSecond = 1 << 20
 	// stalledNodeBackoff is how long a node is avoided after a copy to it has stalled.
 	stalledNodeBackoff = 10 * time.Minute
 )
@@ -71,9 +68,6 @@ func (m *repairMonitor) recordProgress(state *cluster.State) {
 
 func (m *repairMonitor) isStalled(shard domain.ShardID) bool {
 	progress, timeout := m.progressByShard[shard], repairStallTimeout
-	if !m.loop.IsVersionActive(codec.Version5) {
-		timeout += time.Duration(m.getReplicaBytes(shard)/minSnapshotBytesPerSecond) * time.Second
-	}
 	return progress != nil && m.loop.GetTime()-progress.progressTime > timeout
 }
 

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
@@ -208,7 +207,7 @@ func TestLastDeliveryReleasesTheEncoding(t *testing.T) {
 }
 
 func TestCorruptValueIsAnError(t *testing.T) {
-	for _, value := range [][]byte{{0xff}, {1}, payload.EncodeInVersion(codec.Version4, "other key", []byte("value"))} {
+	for _, value := range [][]byte{{0xff}, {1}, payload.EncodeWithChecksum("other key", []byte("value"))} {
 		kv := domain.KeyValue{Key: "key", Value: value, ModRevision: 7, Version: 1}
 		for _, response := range []encoder{
 			&RangeResponse{KeyValues: []domain.KeyValue{kv}},

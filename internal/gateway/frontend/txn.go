@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -22,8 +21,6 @@ var (
 	errTxnRevision  = newUnsupportedError("a read at a revision inside a Txn", "send a Range")
 	errIgnoreFlag   = newUnsupportedError("ignore_value or ignore_lease", "read the key and write it conditionally")
 	errMalformedTxn = newInvalidError("the Txn has an empty operation, or a compare with an unknown result or target")
-
-	errInactiveCompare = status.Error(codes.Unavailable, "kshard: a compare of the last change needs format version 5, which this gateway has not activated")
 
 	errLostCompactionKey = status.Error(codes.FailedPrecondition, "kshard: a recovery has lost compact_rev_key; run `etcdctl put compact_rev_key 0`, or restart one API server")
 )
@@ -52,9 +49,7 @@ type step struct {
 type transaction struct {
 	write            wire.Write
 	success, failure []step
-	// formatVersion selects the stored form of the value.
-	formatVersion codec.Version
-	keys          *keyAllocator
+	keys             *keyAllocator
 }
 
 func (t *transaction) addRequest(request *etcdwire.TxnRequest) error {
@@ -102,9 +97,6 @@ func (t *transaction) addCompare(compare *etcdwire.Compare) error {
 	case compare.Target == pb.Compare_VALUE:
 		return errValueCompare
 	case compare.Target == etcdwire.CompareLastChange && compare.Result == pb.Compare_LESS:
-		if t.formatVersion < codec.Version5 {
-			return errInactiveCompare
-		}
 	case uint(compare.Target) >= uint(len(compareFields)), uint(compare.Result) >= uint(len(compareOperators)):
 		return errMalformedTxn
 	default:
@@ -161,7 +153,7 @@ func (t *transaction) setMutation(operation *etcdwire.Operation) error {
 		}
 		t.write.Lease, t.write.TTL = operation.Lease, ttl
 	}
-	t.write.Mutation, t.write.Value = wire.MutationPut, payload.EncodeInVersion(t.formatVersion, t.write.Key, operation.Value)
+	t.write.Mutation, t.write.Value = wire.MutationPut, payload.EncodeWithChecksum(t.write.Key, operation.Value)
 	return nil
 }
 

@@ -43,7 +43,7 @@ func (h *handler) newWriteCall(isTxn bool) *writeCall {
 	if c.handler == nil {
 		c.writeBindings = writeBindings{h, c.handleReply}
 	}
-	c.isTxn, c.keys, c.formatVersion = isTxn, &h.keys, h.frontend.dependencies.Loop.GetActiveVersion()
+	c.isTxn, c.keys = isTxn, &h.keys
 	c.write.Compares, c.success, c.failure = c.compareStorage[:0], c.successStorage[:0], c.failureStorage[:0]
 	return c
 }

@@ -4,23 +4,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
-// checkAmendment returns nil if the gateway may send a wire.AmendIngestRequest for the ingest id.
-func (s Server) checkAmendment(task *eventloop.Task, id uint64) error {
-	if version := s.View.GetState().GetFormatVersion(); version < codec.Version5 {
-		return newUnavailableError("the operation needs format version %d, but the gateway is at version %d", codec.Version5, version)
-	}
-	return s.checkCurrentIngest(task, id)
-}
-
 func (s Server) setDeadlines(task *eventloop.Task, request *Request) error {
-	if err := s.checkAmendment(task, request.ID); err != nil {
+	if err := s.checkCurrentIngest(task, request.ID); err != nil {
 		return err
 	}
 	batches := map[domain.ShardID][]domain.StoredVersion{}
@@ -34,7 +25,7 @@ func (s Server) setDeadlines(task *eventloop.Task, request *Request) error {
 }
 
 func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
-	if err := s.checkAmendment(task, request.ID); err != nil {
+	if err := s.checkCurrentIngest(task, request.ID); err != nil {
 		return err
 	}
 	// A shard discards only below its closed revision.

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -35,10 +34,6 @@ func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
 		if !slices.ContainsFunc(recovery.Spans, keyspace.NewKeySpan(object.Key).Overlaps) {
 			return fmt.Errorf("key %q did not belong to shard %d", object.Key, request.Shard)
 		}
-	}
-	if state.GetFormatVersion() < codec.Version4 {
-		return fmt.Errorf("in format version %d, a late write of the backup could recreate a deleted key; "+
-			"upgrade all nodes, start the lost ones empty or remove them, and run `kshard finish-upgrade`", state.GetFormatVersion())
 	}
 	refused := map[string]*domain.KeyValue{}
 	task.RunParallel(fillConcurrency, func(task *eventloop.Task, index int) {
@@ -109,7 +104,7 @@ func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
 // sealFill returns nil once no write of a Fill call for the replaced shard can apply.
 func (s Server) sealFill(task *eventloop.Task, shard domain.ShardID) error {
 	state, err := s.fetchState(task)
-	if err != nil || state.GetFormatVersion() < codec.Version4 {
+	if err != nil {
 		return err
 	}
 	recovery := state.FindReplacement(shard)

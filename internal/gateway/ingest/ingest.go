@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -180,9 +179,7 @@ func (s Server) storeVersions(task *eventloop.Task, request *Request) error {
 		if err := CheckVersion(state.GetLayout(), &version); err != nil {
 			return err
 		}
-		if state.GetFormatVersion() >= codec.Version4 {
-			version.Value = payload.AddChecksum(version.Key, version.Value) // The command may be of an earlier release.
-		}
+		version.Value = payload.AddChecksum(version.Key, version.Value) // The command may be of an earlier release.
 		shard := state.Routing.FindRoute(version.Key).Shard
 		batches[shard] = append(batches[shard], domain.StoredVersion{KeyValue: version})
 	}

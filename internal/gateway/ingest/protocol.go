@@ -93,7 +93,7 @@ type Request struct {
 	Revision, HistoryFloor domain.Revision
 	IsKeysOnly             bool
 	KeyValues              []domain.KeyValue
-	// AcceptsChecksums is false for a command of release 0.3, which cannot decode a value with a checksum.
+	// AcceptsChecksums is ignored. The program of v0.5.0 sends it.
 	AcceptsChecksums bool
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
@@ -52,13 +51,10 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation fu
 	}
 	var encoded []byte
 	task.RunInBackground(func() {
-		for index := 0; index < len(reply.KeyValues) && !request.AcceptsChecksums; index++ {
-			version := &reply.KeyValues[index]
-			version.Value = payload.RemoveChecksum(version.Key, version.Value)
-		}
-		encoded = codec.Append(nil, &reply)
+		// A program before v0.5.0, whose undo has no fence, cannot decode this version, and stops before it writes.
+		encoded, err = codec.AppendInVersion(nil, codec.MinActiveVersion, &reply)
 	})
-	return encoded, nil
+	return encoded, err
 }
 
 // Execute runs one operation.

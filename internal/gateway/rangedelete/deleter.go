@@ -73,7 +73,7 @@ type Result struct {
 	Revision domain.Revision
 }
 
-// DeleteRange deletes all keys of span or none. It needs codec.Version5. isCanceled aborts a deletion that is not
+// DeleteRange deletes all keys of span or none. isCanceled aborts a deletion that is not
 // committed yet, and ends the wait for a committed one.
 func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, span keyspace.Span, isCanceled func() bool) (Result, error) {
 	for !isCanceled() {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
@@ -294,7 +293,7 @@ func TestBlockedWatchersOfAStreamAdvanceTogether(t *testing.T) {
 
 func TestWatchThatResumesAtAnAlteredEventExpires(t *testing.T) {
 	m := newModel(t, 1, Options{})
-	m.value = payload.EncodeInVersion(codec.Version4, "other key", []byte("value"))
+	m.value = payload.EncodeWithChecksum("other key", []byte("value"))
 	var encodingErr error
 	m.gateway.Run(func() {
 		m.hub.OpenStream(func(responses []etcdwire.WatchResponse, _ int64) {

@@ -1,7 +1,6 @@
 package shardclient
 
 import (
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -18,9 +17,9 @@ func RefuseAlteredReply(loop *eventloop.Loop, node domain.NodeID, reply wire.Sha
 	}
 }
 
-// addChecksum converts a value that was encoded before the gateway knew of format version 4, which a leader would refuse.
+// addChecksum converts a value without a checksum, such as that of a backup, which a leader would refuse.
 func (op *operation) addChecksum() {
-	if payload.LacksChecksum(op.write.Value) && op.client.loop.IsVersionActive(codec.Version4) {
+	if payload.LacksChecksum(op.write.Value) {
 		op.shard.largeBytes -= op.getLargeBytes()
 		op.write.Value = payload.AddChecksum(op.key, op.write.Value)
 		op.shard.largeBytes += op.getLargeBytes()

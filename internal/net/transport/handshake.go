@@ -27,8 +27,8 @@ const (
 
 var (
 	errNotPeer        = errors.New("the other end does not speak the kshard peer protocol; check its address, and that both nodes or neither use TLS")
-	errRetiredVersion = errors.New("peer runs in format version 2, which this release cannot join; start this node with its previous release again, " +
-		"upgrade all nodes to v0.3.0 and run `kshard finish-upgrade` first, or stop all nodes and start them with this release")
+	errRetiredVersion = errors.New("peer runs in a format version before 5, which this release cannot join; start this node with its previous release again, " +
+		"upgrade all nodes to v0.5.0 and run `kshard finish-upgrade` first, or stop all nodes and start them with this release")
 )
 
 // hello is the first message in each direction. The dialler sends first.
@@ -141,7 +141,7 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	if err != nil {
 		return err
 	}
-	// A v0.3.0 node that has just joined states codec.Version2 until it receives a message. Only a node
+	// A v0.5.0 node that has just joined states codec.Version3 until it receives a message. Only a node
 	// that knows better may send one, since that would activate its version on the peer.
 	if received.clusterID != 0 && received.minVersion < codec.MinActiveVersion && c.driver.Loop.GetConfirmedVersion() == 0 {
 		return errRetiredVersion

@@ -53,7 +53,7 @@ func (m *Mark) startUntypedBounds() {
 }
 
 // TrackUntypedKeys makes the Writer's Discard, and all later ones, record the keys without a type separately. A watch of
-// several types then no longer depends on other types. It needs codec.Version5.
+// several types then no longer depends on other types.
 func (w *Writer) TrackUntypedKeys() { w.marks.tracksUntypedKeys = true }
 
 // findDiscardedInSpan returns a revision at or above every discarded change in span.

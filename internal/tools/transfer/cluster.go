@@ -107,7 +107,6 @@ func (c *Cluster) callController(ctx context.Context, method string, body, resul
 
 // readPages returns the pages that request selects, from the start of the key space.
 func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
-	request.AcceptsChecksums = true
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for {
 			reply, err := c.callGateway(ctx, request)
@@ -163,7 +162,7 @@ func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, vers
 	for index := range versions {
 		version := &versions[index]
 		if version.IsLive() {
-			version.Value = payload.EncodeInVersion(c.state.GetFormatVersion(), version.Key, version.Value)
+			version.Value = payload.EncodeWithChecksum(version.Key, version.Value)
 		}
 		if byteCount += len(version.Key) + len(version.Value) + maxMetadataBytes; byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
 			continue
