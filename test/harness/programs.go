@@ -129,7 +129,6 @@ func RunCommand(ctx context.Context, program string, arguments ...string) (strin
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
-	command.Env = append(os.Environ(), "XDG_STATE_HOME="+filepath.Join(os.TempDir(), "kshard-test-state"))
 	if err := command.Run(); err != nil {
 		return stdout.String(), fmt.Errorf("%s: %w\n%s%s", command, err, &stdout, &stderr)
 	}
