@@ -28,8 +28,8 @@ const (
 	MethodFinishUpgrade = "upgrade.finish" // none, the active codec.Version
 )
 
-// readOnlyMethods need no CallID. Every other method gets one, also a future one.
-var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop}
+// readOnlyMethods need no CallID, because they change nothing or are idempotent. Every other method gets one, also a future one.
+var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop, MethodErase}
 
 // NeedsCallID reports whether a call of method may change the cluster.
 func NeedsCallID(method string) bool { return !slices.Contains(readOnlyMethods, method) }

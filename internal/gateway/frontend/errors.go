@@ -25,7 +25,6 @@ var remedyByPathPrefix = []struct{ prefix, remedy string }{
 	{"/etcdserverpb.Auth/", "authenticate clients with TLS certificates"},
 	{"/etcdserverpb.Cluster/", "change the membership with `kshard node` and `kshard shard`"},
 	{"/etcdserverpb.Maintenance/Snapshot", "use `kshard backup`"},
-	{"/etcdserverpb.Maintenance/Defragment", "shards reclaim space by themselves"},
 	{"", "docs/etcd-api.md lists the supported calls"},
 }
 

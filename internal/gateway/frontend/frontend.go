@@ -61,6 +61,8 @@ type Dependencies struct {
 	// CallAdmin passes an admin request (package admin) to the controller and returns the
 	// response. It must time out. An error reaches the client as Unavailable.
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)
+	// EraseCompactedValues is that of erasure.Driver.
+	EraseCompactedValues func(task *eventloop.Task) error
 	// CallData executes a request of a backup, a restore or an import (package ingest).
 	CallData func(task *eventloop.Task, request []byte, logOperation func(name string)) ([]byte, error)
 	// ReserveLeases is that of catalog.Client.

@@ -49,20 +49,21 @@ type handler struct {
 func newHandler(f *Frontend) *handler {
 	h := &handler{frontend: f, methods: map[string]*grpcserver.Method{}, refusalCounts: map[callLabels]int{}}
 	for path, handle := range map[string]func(*grpcserver.Stream, []byte) error{
-		pb.KV_Range_FullMethodName:           h.handleRange,
-		pb.KV_RangeStream_FullMethodName:     h.handleRangeStream,
-		pb.KV_Put_FullMethodName:             h.handlePut,
-		pb.KV_DeleteRange_FullMethodName:     h.handleDelete,
-		pb.KV_Txn_FullMethodName:             h.handleTxn,
-		pb.KV_Compact_FullMethodName:         newTaskMethod(h, "Compact", f.compactHistory),
-		pb.Watch_Watch_FullMethodName:        h.handleWatchRequest,
-		pb.Lease_LeaseGrant_FullMethodName:   newTaskMethod(h, "LeaseGrant", f.grantLease),
-		pb.Maintenance_Status_FullMethodName: newTaskMethod(h, "Status", f.getStatus),
-		pb.Maintenance_Alarm_FullMethodName:  newTaskMethod(h, "Alarm", f.listAlarms),
-		pb.Cluster_MemberList_FullMethodName: newTaskMethod(h, "MemberList", f.listMembers),
-		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
-		admin.FullMethod:                     h.newAdminMethod("Admin", f.serveAdminCall),
-		admin.DataMethod:                     h.newAdminMethod("AdminData", f.serveDataCall),
+		pb.KV_Range_FullMethodName:               h.handleRange,
+		pb.KV_RangeStream_FullMethodName:         h.handleRangeStream,
+		pb.KV_Put_FullMethodName:                 h.handlePut,
+		pb.KV_DeleteRange_FullMethodName:         h.handleDelete,
+		pb.KV_Txn_FullMethodName:                 h.handleTxn,
+		pb.KV_Compact_FullMethodName:             newTaskMethod(h, "Compact", f.compactHistory),
+		pb.Watch_Watch_FullMethodName:            h.handleWatchRequest,
+		pb.Lease_LeaseGrant_FullMethodName:       newTaskMethod(h, "LeaseGrant", f.grantLease),
+		pb.Maintenance_Status_FullMethodName:     newTaskMethod(h, "Status", f.getStatus),
+		pb.Maintenance_Alarm_FullMethodName:      newTaskMethod(h, "Alarm", f.listAlarms),
+		pb.Maintenance_Defragment_FullMethodName: newTaskMethod(h, "Defragment", f.eraseCompactedValues),
+		pb.Cluster_MemberList_FullMethodName:     newTaskMethod(h, "MemberList", f.listMembers),
+		healthpb.Health_Check_FullMethodName:     newTaskMethod(h, "HealthCheck", f.checkHealth),
+		admin.FullMethod:                         h.newAdminMethod("Admin", f.serveAdminCall),
+		admin.DataMethod:                         h.newAdminMethod("AdminData", f.serveDataCall),
 	} {
 		findKey := etcdwire.FindKeyInPrefix
 		if path == pb.KV_Txn_FullMethodName {

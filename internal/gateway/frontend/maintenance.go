@@ -91,6 +91,14 @@ func (f *Frontend) compactHistory(task *eventloop.Task, request *pb.CompactionRe
 	return &pb.CompactionResponse{Header: header}, err
 }
 
+// eraseCompactedValues serves Defragment for the whole cluster. It continues after the client has gone.
+func (f *Frontend) eraseCompactedValues(task *eventloop.Task, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	if err := f.dependencies.EraseCompactedValues(task); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "kshard: %v", err)
+	}
+	return &pb.DefragmentResponse{Header: f.newProtoHeader(f.dependencies.Gateway.GetKnownRevision())}, nil
+}
+
 // listAlarms reports none: an alarm would mark the whole store unhealthy for a fault of one shard.
 func (f *Frontend) listAlarms(_ *eventloop.Task, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action != pb.AlarmRequest_GET {

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
@@ -46,8 +47,11 @@ func (n *Node) compactHistory(task *eventloop.Task, revision domain.Revision) er
 	return err
 }
 
-// CallAdmin passes an encoded admin.Request to the controller and returns the encoded admin.Response.
+// CallAdmin executes an encoded admin.Request, usually on the controller, and returns the encoded admin.Response.
 func (n *Node) CallAdmin(task *eventloop.Task, payload []byte) ([]byte, error) {
+	if request, err := admin.DecodeRequest(payload); err == nil && request.Method == admin.MethodErase {
+		return n.Erasure.HandleCall(task, request.Body), nil
+	}
 	return controller.ForwardAdminCall(task, n.Catalog, payload), nil
 }
 

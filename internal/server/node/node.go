@@ -26,6 +26,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/server/erasure"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -73,9 +74,10 @@ type Node struct {
 	Shards    *shardclient.Client
 	// Host is nil for a node that is only a gateway.
 	Host *raftgroup.Host
-	// Gateway and Deleter are nil without the gateway role.
+	// Gateway, Deleter and Erasure are nil without the gateway role.
 	Gateway    *gateway.Gateway
 	Deleter    *rangedelete.Deleter
+	Erasure    *erasure.Driver
 	Withdrawal health.Withdrawal
 
 	options    Options
@@ -141,6 +143,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
 			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
+		n.Erasure = &erasure.Driver{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer}
 		n.Deleter = rangedelete.NewDeleter(loop, n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)
 	}
 	isGateway := n.Gateway != nil

@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
+	"github.com/rovana-cloud/kshard/internal/server/erasure"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -45,6 +46,7 @@ func (n *Node) startStorage() (err error) {
 	shardOptions := n.options.Shard
 	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
 	n.service = replica.NewService(n.Loop, n.Host, n.View, n.Sequencer, n.Shards, shardOptions)
+	erasure.StartEraser(n.Loop, n.View, n.Host, n.service)
 	return nil
 }
 

@@ -185,7 +185,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		}
 		if p.frontend, err = frontend.Start(sockets.client, frontend.Dependencies{
 			Loop: p.driver.Loop, Post: p.driver.Post, WakeLoop: p.driver.WakeLoop, View: view, Gateway: p.node.Gateway, CallAdmin: p.node.CallAdmin,
-			CallData: p.node.NewIngestServer().HandleCall, Deleter: p.node.Deleter, ReserveLeases: p.node.Catalog.ReserveLeases,
+			EraseCompactedValues: p.node.Erasure.EraseCompactedValues,
+			CallData:             p.node.NewIngestServer().HandleCall, Deleter: p.node.Deleter, ReserveLeases: p.node.Catalog.ReserveLeases,
 		}, options); err != nil {
 			return err
 		}

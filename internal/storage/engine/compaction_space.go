@@ -33,6 +33,7 @@ type compactionSpace struct {
 	vfs.FS
 	pool         *Pool
 	scheduler    *guardedScheduler
+	tracker      *jobTracker
 	maxFileBytes int64
 
 	mutex sync.Mutex
@@ -49,7 +50,7 @@ type compactionJob struct {
 }
 
 // limitCompactionSpace wraps options.FS.
-func limitCompactionSpace(options *pebble.Options, pool *Pool, scheduler *guardedScheduler) {
+func limitCompactionSpace(options *pebble.Options, pool *Pool, scheduler *guardedScheduler, tracker *jobTracker) {
 	if totalBytes := pool.account.MeasureUsage().TotalBytes; totalBytes > 0 {
 		// A compaction of level 0 may rewrite the whole base level, which must fit in the reserve of a small disk too.
 		options.LBaseMaxBytes = min(options.LBaseMaxBytes, totalBytes/20+1)
@@ -58,7 +59,8 @@ func limitCompactionSpace(options *pebble.Options, pool *Pool, scheduler *guarde
 		}
 	}
 	space := &compactionSpace{
-		FS: options.FS, pool: pool, scheduler: scheduler, maxFileBytes: 2 * slices.Max(options.TargetFileSizes[:]), jobs: map[int]compactionJob{},
+		FS: options.FS, pool: pool, scheduler: scheduler, tracker: tracker,
+		maxFileBytes: 2 * slices.Max(options.TargetFileSizes[:]), jobs: map[int]compactionJob{},
 	}
 	options.FS = space
 	options.AddEventListener(pebble.EventListener{
@@ -78,21 +80,35 @@ func (s *compactionSpace) beginCompaction(info pebble.CompactionInfo) {
 		}
 	}
 	job, usage := compactionJob{reservation: s.pool.account.NewReservation(false), maxOutputBytes: tableBytes}, s.pool.account.GetLastUsage()
-	if job.mayRewriteValues = job.reservation.TryReserve(usage, tableBytes+valueBytes, usage.GetLowSpaceBytes()); job.mayRewriteValues {
+	floorBytes, isErasure := usage.GetLowSpaceBytes(), s.tracker.mustRewriteValues(info.Output.Level)
+	if isErasure {
+		floorBytes = usage.GetFloorBytes(diskspace.FloorGrowth)
+	}
+	if job.mayRewriteValues = job.reservation.TryReserve(usage, tableBytes+valueBytes, floorBytes); job.mayRewriteValues {
 		job.maxOutputBytes += valueBytes
+	} else if isErasure {
+		s.tracker.recordLackOfSpace()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.jobs[info.JobID] = job
 }
 
-// sumReferencedBytes returns the size of the values that table has in blob files. Pebble exports only the IDs of those files.
+// sumReferencedBytes returns the size of the values that table has in blob files.
 func sumReferencedBytes(table pebble.TableInfo) (byteCount int64) {
-	references := reflect.ValueOf(table).FieldByName("blobReferences")
-	for index := range references.Len() {
-		byteCount += int64(references.Index(index).FieldByName("ValueSize").Uint())
+	for _, size := range listBlobReferences(table, "ValueSize") {
+		byteCount += int64(size)
 	}
 	return byteCount
+}
+
+// listBlobReferences returns one field of each reference of table to a blob file. Pebble does not export their sizes.
+func listBlobReferences(table pebble.TableInfo, fieldName string) (values []uint64) {
+	references := reflect.ValueOf(table).FieldByName("blobReferences")
+	for index := range references.Len() {
+		values = append(values, references.Index(index).FieldByName(fieldName).Uint())
+	}
+	return values
 }
 
 func (s *compactionSpace) endCompaction(info pebble.CompactionInfo) {

@@ -29,6 +29,7 @@ type DB struct {
 	split  pebble.Split
 	pool   *Pool
 	files  *readFS
+	jobs   *jobTracker
 	closed chan struct{}
 	// scheduler starts no compaction before the first flush, which leaves the cores of a starting node to the load of its cache.
 	scheduler *guardedScheduler
@@ -56,7 +57,7 @@ type DB struct {
 // Open opens the Pebble database in directory. options.Comparer must order keys bytewise. No key may be empty.
 func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	options.EnsureDefaults()
-	scheduler := newGuardedScheduler()
+	scheduler, jobs := newGuardedScheduler(), newJobTracker(options)
 	options.Experimental.CompactionScheduler = scheduler
 	if getPolicy := options.Experimental.ValueSeparationPolicy; getPolicy != nil {
 		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -64,11 +65,11 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			if pool.isLowOnSpace.Load() {
 				policy.TargetGarbageRatio = lowSpaceGarbageRatio
 			}
-			return policy
+			return jobs.adjustPolicy(policy)
 		}
 	}
 	if pool.account != nil {
-		limitCompactionSpace(options, pool, scheduler)
+		limitCompactionSpace(options, pool, scheduler, jobs)
 	}
 	files := &readFS{FS: options.FS}
 	options.FS = files
@@ -84,7 +85,7 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	}
 	_, maxCompactionCount := options.CompactionConcurrencyRange()
 	return &DB{
-		stored: stored, split: options.Comparer.Split, pool: pool, files: files, scheduler: scheduler, closed: make(chan struct{}),
+		stored: stored, split: options.Comparer.Split, pool: pool, files: files, jobs: jobs, scheduler: scheduler, closed: make(chan struct{}),
 		directory: directory, tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
 	}, nil
 }
@@ -248,6 +249,7 @@ func (d *DB) NewSnapshot() *Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	s := &Snapshot{d.stored.NewSnapshot(), d.getOverlay()}
+	d.jobs.addJob(s, levelOfSnapshot)
 	for index := range s.overlay.views {
 		s.overlay.views[index].buffer.snapshotCount++
 	}
@@ -271,6 +273,7 @@ func (s *Snapshot) Close() error {
 		}
 	}
 	d.mutex.Unlock()
+	defer d.jobs.removeJob(s)
 	return s.stored.Close()
 }
 

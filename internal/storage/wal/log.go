@@ -105,6 +105,10 @@ type Log struct {
 	damage          error
 	// archivedSequence is the newest segment with entries that Archive has released.
 	archivedSequence uint32
+	// The segments through sealedSequence are never reused, those through expiredSequence are not retained, and
+	// those through retiredSequence have lost their names. shouldSeal makes the next Write raise sealedSequence.
+	sealedSequence, expiredSequence, retiredSequence uint32
+	shouldSeal                                       bool
 	// hintOwners[i] is the replica that uses slot i+1 of the hint file.
 	hintOwners []domain.ReplicaID
 }
@@ -129,10 +133,13 @@ func (l *Log) needsNewSegment() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	active := l.getActiveSegment()
-	return active.length >= l.options.SegmentSize || active.sequence == l.damagedSequence || active.salt == "" && l.canUseSalt()
+	return active.length >= l.options.SegmentSize || active.sequence == max(l.damagedSequence, l.sealedSequence) || active.salt == "" && l.canUseSalt()
 }
 
 func (l *Log) appendBatch(metadata *record, batch Batch) error {
+	if err := l.applySeal(); err != nil {
+		return err
+	}
 	if l.needsNewSegment() {
 		if err := l.startSegment(); err != nil {
 			return err
@@ -276,6 +283,7 @@ func (l *Log) applyRecord(metadata *record, dataAddress int64) error {
 			replica = &replicaLog{}
 			l.replicas[update.replica] = replica
 		}
+		l.shouldSeal = l.shouldSeal || l.replacesSealedEntry(replica, update)
 		var err error
 		if dataAddress, err = replica.applyUpdate(update, dataAddress); err != nil {
 			return err

@@ -208,14 +208,14 @@ func (l *Log) Truncate(id domain.ReplicaID, index uint64) {
 }
 
 // GetRetentionIndex returns the replica's highest index outside the newest keepBytes of the log or in a
-// damaged segment, or zero. Truncating every replica to it bounds the log at keepBytes plus one segment.
+// damaged or expired segment, or zero. Truncating every replica to it bounds the log at keepBytes plus one segment.
 func (l *Log) GetRetentionIndex(id domain.ReplicaID, keepBytes int64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	replica := l.getReplica(id)
 	limit := l.getActiveSegment().getEndAddress() - keepBytes
-	if damaged := l.findLiveSegment(l.damagedSequence); damaged != nil {
-		limit = max(limit, damaged.getEndAddress())
+	if expired := l.findLiveSegment(max(l.damagedSequence, l.expiredSequence)); expired != nil {
+		limit = max(limit, expired.getEndAddress())
 	}
 	count := sort.Search(len(replica.entries), func(index int) bool { return replica.entries[index].address >= limit })
 	if count == 0 {

@@ -161,7 +161,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		return nil
 	}
 	l.mutex.Lock()
-	retired, damagedSequence, archivedSequence := l.segments[:count], l.damagedSequence, l.archivedSequence
+	retired, unusableSequence, archivedSequence := l.segments[:count], max(l.damagedSequence, l.sealedSequence), l.archivedSequence
 	l.segments = l.segments[count:]
 	l.mutex.Unlock()
 	if err := l.closeSegments(retired); err != nil {
@@ -172,7 +172,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		var err error
 		if old.sequence <= archivedSequence {
 			err = l.fs.Rename(path, l.getPath(ArchivePrefix+l.fs.PathBase(path)))
-		} else if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence && l.getActiveSegment().salt != "" {
+		} else if len(l.spareNames) < maxSpareCount && old.sequence > unusableSequence && l.getActiveSegment().salt != "" {
 			name := formatFileName(old.sequence, spareSuffix)
 			l.spareNames, err = append(l.spareNames, name), l.fs.Rename(path, l.getPath(name))
 		} else {
@@ -183,7 +183,13 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		}
 	}
 	// A spare must not regain its old name in a crash after it has been overwritten.
-	return l.directoryFile.Sync()
+	if err := l.directoryFile.Sync(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retiredSequence = firstSequence - 1
+	return nil
 }
 
 func (l *Log) closeSegments(segments []*segment) (err error) {

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const (
+	// erasureDelayFactor times the duration of a step of an erasure passes before the next one.
+	erasureDelayFactor  = 3
+	erasurePollInterval = 100 * time.Millisecond
+)
+
+// HasDiscardedHistory reports whether the node has a replica of shard without a version that a compaction at revision discards.
+func (s *Service) HasDiscardedHistory(shard domain.ShardID, revision domain.Revision) bool {
+	r := s.findReplica(shard)
+	return r != nil && r.state.DiscardedRevision >= revision
+}
+
+// EraseDeletedValues removes all that the node's replica of shard has deleted from the files of its database. It returns
+// engine.ErrNoSpace if the next step does not fit on the disk.
+func (s *Service) EraseDeletedValues(task *eventloop.Task, shard domain.ShardID, reportStep func(description string)) error {
+	r, errChanged := s.findReplica(shard), fmt.Errorf("the replica of shard %d has changed during the rewrite", shard)
+	if r == nil {
+		return errChanged
+	}
+	erasure, releaseCount := r.db.NewErasure(), r.state.ReleaseCount
+	defer erasure.Close()
+	for !r.isClosed {
+		var progress engine.ErasureProgress
+		var stepErr error
+		startTime := s.loop.GetTime()
+		err := eventloop.Await(task, func(resolve func(error)) {
+			r.group.RunInBackground(func() error {
+				if progress, stepErr = erasure.RunStep(); errors.Is(stepErr, engine.ErrNoSpace) {
+					return nil // Any other error stops the replica or the node.
+				}
+				return stepErr
+			}, resolve)
+		})
+		switch {
+		case err != nil:
+			return err
+		case r.applier.releaseCount.Load() != releaseCount: // The release of a span is a range deletion.
+			return errChanged
+		case stepErr != nil || progress.IsComplete:
+			return stepErr
+		case progress.IsWaiting:
+			reportStep("waiting for a snapshot, a comparison or a compaction")
+			task.Sleep(erasurePollInterval)
+		case progress.RemainingBytes > 0:
+			reportStep(fmt.Sprintf("compacting %d MiB", progress.RemainingBytes>>20+1))
+			task.Sleep(erasureDelayFactor * (s.loop.GetTime() - startTime))
+		}
+	}
+	return errChanged
+}

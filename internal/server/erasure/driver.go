@@ -1,0 +1,193 @@
+// Package erasure removes the values below a compaction revision from every file of every node.
+//
+// A Driver on a gateway takes the cluster through three phases:
+//
+//  1. Compaction. The catalog compacts the history below the revision, once min_retention allows it.
+//  2. Discard. Every replica has discarded that history, in a pass over all nodes during which no move existed.
+//     No later snapshot, move or log entry can then carry such a value to another node. The Driver marks that
+//     instant with a new revision, the barrier.
+//  3. Rewrite. After the barrier, the Eraser of each node replaces all files of its databases and of its log, and waits
+//     for the deletion of its temporary copies. It names the files that only an operator may delete.
+//
+// A node that does not answer delays no other node's rewrite. It could spread old values after its return, however, so
+// only a barrier that covers all nodes verifies an erasure.
+//
+// Nothing is stored. The client holds the revision and the barrier, and a restarted node repeats its rewrite.
+// Everything in this package belongs to the node's event loop.
+package erasure
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+const (
+	callTimeout = 2 * time.Second
+	// DefaultNodeTimeout is how long an erasure waits for a node that does not answer.
+	DefaultNodeTimeout = time.Minute
+)
+
+// Driver is a gateway's side of an erasure.
+type Driver struct {
+	View      *cluster.View
+	Catalog   *catalog.Client
+	Sequencer *sequencer.Client
+
+	// The remaining fields belong to EraseCompactedValues. A run is active while the two counts differ.
+	startedCount, finishedCount int
+	lastRevision                domain.Revision
+	lastError                   error
+	runEnds                     eventloop.Signal
+}
+
+// HandleCall serves admin.MethodErase, and returns the encoded admin.Response.
+func (d *Driver) HandleCall(task *eventloop.Task, body []byte) []byte {
+	var erasure admin.Erasure
+	if err := json.Unmarshal(body, &erasure); err != nil {
+		return admin.EncodeResponse(nil, fmt.Errorf("malformed request of method %q: %w", admin.MethodErase, err))
+	}
+	progress, err := d.RunStep(task, erasure)
+	if errors.Is(err, catalog.ErrUnavailable) {
+		err = admin.MarkRetryable(err)
+	}
+	return admin.EncodeResponse(progress, err)
+}
+
+// RunStep advances erasure as far as it can without waiting.
+func (d *Driver) RunStep(task *eventloop.Task, erasure admin.Erasure) (progress admin.ErasureProgress, err error) {
+	state, err := d.fetchState(task)
+	if err != nil {
+		return progress, err
+	} else if !task.Loop.IsVersionActive(codec.Version6) {
+		return progress, fmt.Errorf("an erasure needs format version %d; upgrade all nodes and run `kshard finish-upgrade`", codec.Version6)
+	}
+	if erasure.Revision <= 0 || erasure.Revision > getRequestedRevision(state) {
+		if erasure.Revision, err = d.requestCompaction(task, erasure.Revision); err != nil {
+			return progress, err
+		}
+		state = d.View.GetState()
+	}
+	if state.CompactRevision < erasure.Revision {
+		step := fmt.Sprintf("waiting until revision %d is older than min_retention, %v", erasure.Revision, state.Settings.MinRetention)
+		return admin.ErasureProgress{Erasure: erasure, PendingSteps: []string{step}}, nil
+	}
+	if !erasure.CoversAllNodes {
+		if progress, err = d.checkDiscard(task, state, erasure); err != nil || len(progress.PendingSteps) > 0 {
+			return progress, err
+		}
+		if erasure.CoversAllNodes = len(progress.UnreachableNodes) == 0; erasure.CoversAllNodes {
+			erasure.Barrier = 0
+		}
+	}
+	if erasure.Barrier == 0 {
+		erasure.Barrier = d.allocateRevision(task)
+	}
+	return d.callNodes(task, erasure, erasure.Barrier), nil
+}
+
+// EraseCompactedValues runs a whole erasure for the last Compact call. Concurrent callers share the next run.
+func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
+	for runNumber := d.startedCount + 1; d.finishedCount < runNumber; {
+		if d.startedCount > d.finishedCount {
+			d.runEnds.Wait(task, time.Hour)
+			continue
+		}
+		d.startedCount++
+		d.lastError = d.runErasure(task)
+		d.finishedCount++
+		d.runEnds.Broadcast()
+	}
+	return d.lastError
+}
+
+func (d *Driver) runErasure(task *eventloop.Task) error {
+	state, err := d.fetchState(task)
+	if err != nil {
+		return err
+	}
+	// A compaction keeps the value that the write at exactly its revision has replaced, for that write's event. etcd does not.
+	if revision := getRequestedRevision(state); revision != d.lastRevision || revision == 0 {
+		d.lastRevision = revision + 1
+	}
+	runStep := func(erasure admin.Erasure) (admin.ErasureProgress, error) { return d.RunStep(task, erasure) }
+	_, err = admin.RunErasure(admin.Erasure{Revision: d.lastRevision}, DefaultNodeTimeout, runStep, func() time.Duration {
+		task.Sleep(admin.ErasureInterval)
+		return task.Loop.GetTime()
+	})
+	return err
+}
+
+func getRequestedRevision(state *cluster.State) domain.Revision {
+	return max(state.RequestedCompactRevision, state.CompactRevision)
+}
+
+// requestCompaction returns revision or, if that is zero, a new revision, which no write has.
+func (d *Driver) requestCompaction(task *eventloop.Task, revision domain.Revision) (domain.Revision, error) {
+	if current := d.allocateRevision(task); revision == 0 {
+		revision = current
+	} else if revision < 0 || revision > current {
+		return 0, fmt.Errorf("revision %d must be between 1 and the current revision, %d", revision, current)
+	}
+	if err := d.Catalog.Compact(task, revision); !errors.Is(err, catalog.ErrAlreadyCompacted) {
+		return revision, err
+	}
+	return revision, nil
+}
+
+// checkDiscard returns no pending step if the reachable nodes have finished the second phase. before must be a current state.
+func (d *Driver) checkDiscard(task *eventloop.Task, before *cluster.State, erasure admin.Erasure) (admin.ErasureProgress, error) {
+	progress := d.callNodes(task, erasure, 0)
+	after, err := d.fetchState(task)
+	if len(before.Moves) > 0 || after.LastMoveID != before.LastMoveID {
+		progress.PendingSteps = append(progress.PendingSteps, "waiting for the moves to finish")
+	}
+	return progress, err
+}
+
+func (d *Driver) callNodes(task *eventloop.Task, erasure admin.Erasure, barrier domain.Revision) admin.ErasureProgress {
+	state := d.View.GetState()
+	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node cluster.Node) bool {
+		return !node.HasRole(cluster.RoleStorage) && !node.HasRole(cluster.RoleCoordinator)
+	})
+	replies := make([]*nodeReply, len(nodes))
+	task.RunParallel(len(nodes), func(task *eventloop.Task, index int) {
+		reply, _ := task.Call(nodes[index].ID, &nodeRequest{erasure.Revision, barrier, state.Version}, callTimeout)
+		replies[index], _ = reply.(*nodeReply)
+	})
+	progress := admin.ErasureProgress{Erasure: erasure, NodeCount: len(nodes)}
+	for index, reply := range replies {
+		id := nodes[index].ID
+		if reply == nil {
+			progress.UnreachableNodes = append(progress.UnreachableNodes, id)
+			continue
+		}
+		if reply.PendingStep != "" {
+			progress.PendingSteps = append(progress.PendingSteps, fmt.Sprintf("node %d: %s", id, reply.PendingStep))
+		}
+		for _, path := range reply.PreservedPaths {
+			progress.PreservedPaths = append(progress.PreservedPaths, fmt.Sprintf("%q on node %d", path, id))
+		}
+	}
+	return progress
+}
+
+// fetchState returns the catalog as of now, by executing a command that changes nothing.
+func (d *Driver) fetchState(task *eventloop.Task) (*cluster.State, error) {
+	_, err := d.Catalog.Execute(task, catalog.ReserveRevisions{})
+	return d.View.GetState(), err
+}
+
+func (d *Driver) allocateRevision(task *eventloop.Task) domain.Revision {
+	return eventloop.Await(task, func(resolve func(sequencer.Range)) { d.Sequencer.Allocate(1, resolve) }).Last
+}

@@ -1,0 +1,9 @@
+package erasure
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) { wiretest.CheckFormats(t, wiretest.Samples{}) }
