@@ -118,7 +118,7 @@ func TestRecoverCatalogAfterMistakes(t *testing.T) {
 	d.confirmCommand("Node 4 has no replica", arguments...)
 	plan, err := os.ReadFile(planPath)
 	require.NoError(t, err)
-	d.confirmCommand("Node 4 has no replica", arguments...)
+	d.requireFailure("already holds a complete plan", append(arguments, "--confirm", d.waitForPlan("Node 4 has no replica", arguments...))...)
 	repeatedPlan, err := os.ReadFile(planPath)
 	require.NoError(t, err)
 	require.Equal(t, plan, repeatedPlan)
