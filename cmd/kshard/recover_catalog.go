@@ -104,7 +104,7 @@ func newCatalogPlanCommand() *cobra.Command {
 	markRequired(command, "cluster-file", "output")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		now := time.Now()
-		plan, err := buildCatalogPlan(command, *clusterFile, paths, domain.Revision(*minRevision), now)
+		plan, err := buildCatalogPlan(*clusterFile, paths, domain.Revision(*minRevision), now)
 		if err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func writeCatalogPlan(path string, plan *recovery.Plan) error {
 	return atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error { return json.NewEncoder(output).Encode(plan) })
 }
 
-func buildCatalogPlan(command *cobra.Command, clusterFile string, reportPaths []string, minRevision domain.Revision, now time.Time) (*recovery.Plan, error) {
+func buildCatalogPlan(clusterFile string, reportPaths []string, minRevision domain.Revision, now time.Time) (*recovery.Plan, error) {
 	file, err := config.Load(clusterFile)
 	if err != nil {
 		return nil, err
