@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -39,7 +40,9 @@ func (w *lossyWorkload) readObjects(task *eventloop.Task, request ingest.Request
 // checkObjects compares the keys and values of readObjects with expected.
 func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []domain.KeyValue) {
 	actual := w.readObjects(task, request, spans)
-	if !slices.EqualFunc(actual, expected, func(a, b domain.KeyValue) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
+	if !slices.EqualFunc(actual, expected, func(a, b domain.KeyValue) bool {
+		return a.Key == b.Key && bytes.Equal(payload.AddChecksum(a.Key, a.Value), payload.AddChecksum(b.Key, b.Value))
+	}) {
 		w.failTask(task, ruleRecovery, "operation %v returned %v, expected %v", request.Operation, actual, expected)
 	}
 }
