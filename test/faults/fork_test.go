@@ -15,7 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// A follower is rolled back along with all its witnesses, whose disks the operator accepts. The only
+// A follower is rolled back along with all its witnesses, and the operator accepts its disk. The only
 // intact replica starts last.
 func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	const problem = "had committed writes that its group has lost"
@@ -39,7 +39,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 		n.replaceDisk(oldDisk)
 	}
 	startNodes(excludeNodes(a.nodes, intact)...)
-	acceptCopiedDisks(append([]*node{victim}, coordinators...)...)
+	acceptCopiedDisks(victim)
 	// The coordinators write past the marks that intact has of them, so that it refuses only victim.
 	for range 4 {
 		a.writeMarkers()
