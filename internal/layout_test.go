@@ -60,3 +60,14 @@ func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 	}
 	require.NotZero(t, checkedCount)
 }
+
+func TestRaftPackagesImportOnlyLowerLayers(t *testing.T) {
+	layers := []string{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup"}
+	for index, layer := range layers {
+		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./"+layer).Output()
+		require.NoError(t, err)
+		for _, higher := range layers[index+1:] {
+			assert.NotContains(t, strings.Fields(string(output)), internalPrefix+higher, "dependencies of %s", layer)
+		}
+	}
+}

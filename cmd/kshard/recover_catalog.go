@@ -17,7 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
@@ -40,7 +40,7 @@ func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, argumen
 		command.PrintErrf("kshard: %v; free space on the disk or repair it, and run the command again\n", err)
 		os.Exit(1)
 	})
-	disk, flags := recovery.Disk{FS: fs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetFileIdentity: raftgroup.GetFileIdentity}, command.Flags()
+	disk, flags := recovery.Disk{FS: fs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetFileIdentity: raftstore.GetFileIdentity}, command.Flags()
 	clusterFile := flags.String("cluster-file", "", "the cluster's YAML file")
 	flags.Uint32Var((*uint32)(&disk.Node), "id", 0, "this node's id in the cluster file")
 	flags.StringVar(&disk.Directory, "data-dir", "", "directory of this node's data")

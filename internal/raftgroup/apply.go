@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -17,18 +19,18 @@ type entryApplier struct {
 	loop   *eventloop.Loop
 	core   *raftCore
 	log    *wal.Log
-	store  *diskStore
-	budget *applyBudget
+	store  *raftstore.Store
+	budget *raftstore.ApplyBudget
 	group  interface {
 		GetMachine() Machine
-		finishEntry(appliedEntry)
+		finishEntry(raftstore.AppliedEntry)
 		updateLeadership()
 	}
 	readEntries func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
-	comparer    *comparer
+	comparer    *integrity.Comparer
 
-	// pausedDatabase, unless nil, receives no entries; see runBetweenEntries.
-	pausedDatabase *database
+	// pausedDatabase, unless nil, receives no entries; see RunBetweenEntries.
+	pausedDatabase *raftstore.Database
 	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
 	applicableIndex uint64
 	// isWaitingForBudget is true from budgetWaitTime until budget calls retryApply.
@@ -61,12 +63,12 @@ func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Ent
 	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != a.core.applied.Index+1 {
 		var err error
 		entries, err = a.readEntries(a.core.applied.Index+1, a.applicableIndex+1, uint64(a.loop.Tuning.Replication.BatchBytes))
-		if a.store.checkDatabase(a.core.database, err) != nil {
+		if a.store.CheckDatabase(a.core.database, err) != nil {
 			return nil, 0
 		}
 	}
-	byteCount = getDataSize(entries)
-	if a.isWaitingForBudget = !a.budget.tryAcquireBytes(byteCount, a.retryApply); a.isWaitingForBudget {
+	byteCount = raftstore.GetDataSize(entries)
+	if a.isWaitingForBudget = !a.budget.TryAcquireBytes(byteCount, a.retryApply); a.isWaitingForBudget {
 		a.budgetWaitTime = a.loop.GetTime()
 		return nil, 0
 	}
@@ -80,36 +82,36 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 		return
 	}
 	a.isApplying, a.applyTime = true, a.loop.GetTime()
-	var outcomes []appliedEntry
-	var view *stateView
-	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.comparer.getComparedIndex()
+	var outcomes []raftstore.AppliedEntry
+	var view *raftstore.StateView
+	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.comparer.GetComparedIndex()
 	recordCommit := a.prepareCommitRecord(entries)
-	memory, isUnawaited := a.budget.newResultMemory(), !a.core.isLeader
-	a.store.useDatabase(d, func() error {
+	memory, isUnawaited := a.budget.NewResultMemory(), !a.core.isLeader
+	a.store.UseDatabase(d, func() error {
 		if err := recordCommit(); err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			outcome, err := applyEntry(d.db, machine, state, entry, Entry{IsUnawaited: isUnawaited, Memory: memory})
+			outcome, err := raftstore.ApplyEntry(d.DB, machine, state, entry, raftstore.Entry{IsUnawaited: isUnawaited, Memory: memory})
 			if err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
-			outcomes, state = append(outcomes, outcome), outcome.state
+			outcomes, state = append(outcomes, outcome), outcome.State
 			if state.Index == comparedIndex {
-				view = d.openView()
+				view = d.OpenView()
 			}
-			if memory.shouldEndBatch() {
+			if memory.ShouldEndBatch() {
 				break
 			}
 		}
 		return nil
 	}, func(err error) {
-		memory.releaseBytes()
-		a.budget.releaseBytes(byteCount)
+		memory.ReleaseBytes()
+		a.budget.ReleaseBytes(byteCount)
 		if view != nil {
-			a.comparer.compareView(view, comparedIndex)
-		} else if err == nil && state.Index == a.comparer.getComparedIndex() { // The comparison began during this work.
-			a.comparer.compareView(d.openView(), state.Index)
+			a.comparer.CompareView(view, comparedIndex)
+		} else if err == nil && state.Index == a.comparer.GetComparedIndex() { // The comparison began during this work.
+			a.comparer.CompareView(d.OpenView(), state.Index)
 		}
 		if err != nil || a.core.isStopped {
 			return
@@ -145,25 +147,25 @@ func (a *entryApplier) prepareCommitRecord(entries []*raftpb.Entry) func() error
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
 func (g *Group) GetApplyDuration() time.Duration { return g.applier.applyDuration }
 
-func (g *Group) finishEntry(outcome appliedEntry) {
-	entry := outcome.entry
-	g.applied = outcome.state
-	if outcome.change != nil {
-		g.raft.ApplyConfChange(outcome.change)
+func (g *Group) finishEntry(outcome raftstore.AppliedEntry) {
+	entry := outcome.Entry
+	g.applied = outcome.State
+	if outcome.Change != nil {
+		g.raft.ApplyConfChange(outcome.Change)
 		// Without a durable commit index, a restart could return to a configuration whose
 		// removed member no longer exists. A replay during the disk check has one already.
 		if g.set.owner.isDiskVerified() {
-			g.store.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
+			g.store.AddUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
 		}
 		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
 	} else if len(entry.Data) > 0 {
-		g.machine.OnApplied(Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}, outcome.result)
+		g.machine.OnApplied(raftstore.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}, outcome.Result)
 	}
 }
 
-// runBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
-func (g *Group) runBetweenEntries(task *eventloop.Task, d *database, work func() error) bool {
-	if d.isRetired() {
+// RunBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
+func (g *Group) RunBetweenEntries(task *eventloop.Task, d *raftstore.Database, work func() error) bool {
+	if d.IsRetired() {
 		return false
 	}
 	g.applier.pausedDatabase = d
@@ -173,10 +175,10 @@ func (g *Group) runBetweenEntries(task *eventloop.Task, d *database, work func()
 		}
 		g.applier.startApply(nil)
 	}()
-	for g.applier.isApplying && !d.isRetired() {
+	for g.applier.isApplying && !d.IsRetired() {
 		task.Sleep(time.Millisecond)
 	}
-	return g.store.awaitDatabase(task, d, work)
+	return g.store.AwaitDatabase(task, d, work)
 }
 
 // getApplyAge returns how long the current batch of entries has taken, or zero.

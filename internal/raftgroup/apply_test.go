@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/base/tuning"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -17,7 +17,7 @@ type largeResultMachine struct {
 	heldBytes, peakBytes, awaitedCount int
 }
 
-func (m *largeResultMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+func (m *largeResultMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	if entry.Memory.TryAddBytes(largeResultBytes); !entry.IsUnawaited {
 		m.awaitedCount++
 	}
@@ -26,7 +26,7 @@ func (m *largeResultMachine) Apply(batch *engine.Batch, entry Entry) (any, error
 	return m.testMachine.Apply(batch, entry)
 }
 
-func (m *largeResultMachine) OnApplied(Entry, any) { m.heldBytes -= largeResultBytes }
+func (m *largeResultMachine) OnApplied(raftstore.Entry, any) { m.heldBytes -= largeResultBytes }
 
 func TestReplayEndsABatchAtTheSizeOfItsResults(t *testing.T) {
 	c := startCluster(t, 3, Options{})
@@ -41,14 +41,4 @@ func TestReplayEndsABatchAtTheSizeOfItsResults(t *testing.T) {
 	c.waitUntilApplied(followers[0], lastIndex)
 	require.Equal(t, leader.Loop.Tuning.Replication.BatchBytes, machine.peakBytes)
 	require.Zero(t, machine.awaitedCount)
-}
-
-func TestResultsOfAllGroupsShareOneLimit(t *testing.T) {
-	budget := &applyBudget{limits: &tuning.Replication{ApplyBytes: 100, SmallBatchBytes: 10}}
-	first, second := &ResultMemory{budget: budget}, &ResultMemory{budget: budget}
-	require.True(t, first.TryAddBytes(150))
-	require.True(t, second.TryAddBytes(10))
-	require.False(t, second.TryAddBytes(1))
-	first.releaseBytes()
-	require.True(t, second.TryAddBytes(150))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -29,7 +30,7 @@ func (c *testCluster) requireNoCommit(leader *testNode, index uint64) {
 }
 
 func TestDiskThatLosesAnEntryRightAfterItsCommitIsRefused(t *testing.T) {
-	const logDirectory = testDirectory + "/" + storeName + "/" + logName
+	const logDirectory = testDirectory + "/" + raftstore.StoreName + "/" + raftstore.LogName
 	zeroedSector := waltest.TailDamages[slices.IndexFunc(waltest.TailDamages, func(d waltest.TailDamage) bool { return d.Name == "zeroed sector" })]
 	for _, name := range []string{"snapshot of the leader", "snapshot of the follower", "zeroed sector"} {
 		t.Run(name, func(t *testing.T) {

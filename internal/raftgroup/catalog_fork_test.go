@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -81,14 +82,14 @@ func (m spanMachine) HasStoredSpans() bool { return m.hasSpans }
 
 func TestReplicaOfARemovedShardIsKeptUnlessItIsDrained(t *testing.T) {
 	for _, hasSpans := range []bool{false, true} {
-		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
+		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
 			return spanMachine{hasSpans: hasSpans}, nil
 		}})
 		node, _ := c.waitForLeader(c.nodes)
 		c.commitEntry(node, []byte("acknowledged"))
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
-		names, err := node.host.store.files.listNames(testDirectory, "removed-shard-")
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
+		names, err := node.host.store.Files.ListNames(testDirectory, "removed-shard-")
 		require.NoError(t, err)
 		require.Equal(t, hasSpans, len(names) == 1)
 	}
@@ -98,7 +99,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	c := startCluster(t, 1, Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("acknowledged"))
-	directory := node.host.store.files.getStorePath(node.getGroup().getDatabase().record.getDirectoryName())
+	directory := node.host.store.Files.GetStorePath(node.getGroup().GetDatabase().Record.GetDirectoryName())
 	node.Crash()
 	disk := node.copyDisk()
 	names, err := disk.List(directory)
@@ -110,7 +111,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	}
 	require.NoError(t, c.restartNode(node, disk))
 	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-	c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
+	c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
 	entries, err := disk.Stat(disk.PathJoin(testDirectory, fmt.Sprintf(undrainedNameFormat, testShard, uint64(c.founders[0])), forkLogName))
 	require.NoError(t, err)
 	require.NotZero(t, entries.Size())
@@ -132,7 +133,7 @@ type shardRemoval struct{ isPeerDrained, hasMissedTerm, isRestarted bool }
 // checkLaggingReplicaIsDeleted removes the shard of a replica that has missed the entry that passed the keys on.
 func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	hasSpans := true
-	c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
+	c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
 		return spanMachine{hasSpans: hasSpans}, nil
 	}})
 	leader, followers := c.waitForLeader(c.nodes)
@@ -146,7 +147,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	c.commitEntry(leader, []byte("release"))
 	for _, node := range append([]*testNode{lagging}, peers...) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.listReplicas()) == 0 })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
 		hasSpans = !removal.isPeerDrained
 	}
 	if removal.isRestarted {
@@ -155,7 +156,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	}
 	c.Filter = nil
 	c.RunFor(testTimeout)
-	names, err := lagging.host.store.files.listNames(testDirectory, undrainedPrefix)
+	names, err := lagging.host.store.Files.ListNames(testDirectory, undrainedPrefix)
 	require.NoError(t, err)
 	if len(names) > 0 {
 		return fmt.Errorf("node %d has kept %v", lagging.id, names)

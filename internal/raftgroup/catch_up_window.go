@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 const (
@@ -114,5 +115,5 @@ func (c *catchUpWindows) admitBytes(node domain.NodeID, shard domain.ShardID) in
 
 func (c *catchUpWindows) recordMessage(node domain.NodeID, shard domain.ShardID, entries []*raftpb.Entry) {
 	window := c.getWindow(node)
-	window.messages = append(window.messages, catchUpMessage{shard, entries[len(entries)-1].GetIndex(), getDataSize(entries), c.loop.GetTime(), c.committedBytes})
+	window.messages = append(window.messages, catchUpMessage{shard, entries[len(entries)-1].GetIndex(), raftstore.GetDataSize(entries), c.loop.GetTime(), c.committedBytes})
 }

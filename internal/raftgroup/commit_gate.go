@@ -60,7 +60,7 @@ type withheldAcknowledgement struct {
 
 // stepMessage passes message to raft, now or later. The mark is that of the sender's disk.
 func (c *commitGate) stepMessage(message *raftpb.Message, mark witness.DurableLSN) {
-	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || !c.core.leadsTerm(message.GetTerm()) {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || !c.core.LeadsTerm(message.GetTerm()) {
 		c.core.step(message)
 		return
 	}
@@ -99,7 +99,7 @@ func (c *commitGate) NeedsRecoveries() bool { return c.core.Shard != domain.Cata
 
 // ReleaseAttested implements witness.Waiter.
 func (c *commitGate) ReleaseAttested() {
-	if !c.core.leadsTerm(c.term) || c.attester.IsReplaced(c.core.Shard) {
+	if !c.core.LeadsTerm(c.term) || c.attester.IsReplaced(c.core.Shard) {
 		c.withheld = nil
 		return
 	}

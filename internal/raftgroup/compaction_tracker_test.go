@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -48,15 +49,15 @@ func (n *testNode) finishBackgroundWork() {
 	if n.host == nil {
 		return
 	}
-	n.host.store.buffers.WaitForFlushes()
+	n.host.store.GetWriteBuffers().WaitForFlushes()
 	if !n.compactions.hasFlushed.Swap(false) || n.compactions.threshold == 0 || n.IsDown() || n.getGroup() == nil {
 		return
 	}
-	if d := n.getGroup().getDatabase(); !d.isRetired() && 2*int(d.db.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
+	if d := n.getGroup().GetDatabase(); !d.IsRetired() && 2*int(d.DB.GetPebble().Metrics().Levels[0].Sublevels) >= n.compactions.threshold {
 		// DB.Compact would proceed in parts, which take less space than an automatic compaction. The flush enables
 		// the scheduler of a database that has just been opened. The host receives any error as a background error.
-		_ = errors.Join(d.db.Flush(), d.db.GetPebble().Compact(context.Background(), []byte{0}, []byte{0xff}, false))
-		d.db.GetPebble().TestOnlyWaitForCleaning()
+		_ = errors.Join(d.DB.Flush(), d.DB.GetPebble().Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+		d.DB.GetPebble().TestOnlyWaitForCleaning()
 		n.compactions.hasFlushed.Store(false)
 	}
 }
@@ -67,7 +68,7 @@ type flushWaitingMachine struct {
 	buffers *engine.Pool
 }
 
-func (m flushWaitingMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+func (m flushWaitingMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	defer m.buffers.WaitForFlushes()
 	return m.testMachine.Apply(batch, entry)
 }

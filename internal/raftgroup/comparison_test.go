@@ -12,13 +12,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
 const alteredKey = "0000000005"
 
 func (n *testNode) alterState(t *testing.T, value string) {
-	db := n.getGroup().getDatabase().db
+	db := n.getGroup().GetDatabase().DB
 	require.NoError(t, db.Set([]byte(alteredKey), []byte(value)))
 	require.NoError(t, db.Flush())
 }
@@ -41,7 +44,7 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
 	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	c.proposeEntry(leader, []byte("entry"))
-	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying() })
+	c.waitUntil("the apply starts", func() bool { return leader.getGroup().IsApplying() })
 	leader.Run(leader.getGroup().RequestComparison)
 	c.waitUntil("the checksum matches", func() bool { return leader.host.GetStatistics().Scrub.ComparisonCount == 1 })
 }
@@ -54,7 +57,7 @@ func TestDivergedMinorityIsRebuilt(t *testing.T) {
 			victim.alterState(t, "wrong")
 			c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
 			require.NotContains(t, victim.readState(t), alteredKey+"=wrong")
-			victim.findFile(t, divergedPrefix+"1", "*.sst")
+			victim.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
 		})
 	}
 }
@@ -74,15 +77,15 @@ func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
 	c.commitRandomBytes(leader, 1<<20)
 	leader.setFreeBytes(2500 << 10)
 	c.waitUntil("the node is low on space", leader.host.IsLowOnSpace)
-	leader.host.groups.getScrubber().readBudget.Refill(leader.Loop.GetTime(), scrubBytesPerSecond)
-	leader.host.groups.getScrubber().readBudget.Take(2 * scrubBytesPerSecond) // The second step waits.
+	leader.host.groups.getScrubber().ReadBudget.Refill(leader.Loop.GetTime(), integrity.ScrubBytesPerSecond)
+	leader.host.groups.getScrubber().ReadBudget.Take(2 * integrity.ScrubBytesPerSecond) // The second step waits.
 	leader.Run(leader.getGroup().RequestComparison)
 	c.RunFor(time.Second)
 	comparison := leader.getGroup().comparer
-	require.True(t, comparison.isComparing())
+	require.True(t, comparison.IsComparing())
 	leader.setFreeBytes(1500 << 10)
-	c.waitUntil("the comparison has ended", func() bool { return !comparison.isComparing() })
-	require.Empty(t, comparison.getChecksum())
+	c.waitUntil("the comparison has ended", func() bool { return !comparison.IsComparing() })
+	require.Empty(t, comparison.GetChecksum())
 }
 
 func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
@@ -90,7 +93,7 @@ func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
 	victim := followers[0]
 	victim.alterState(t, "wrong")
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isChunk := message.(*chunkReply)
+		_, isChunk := message.(*snapshot.ChunkReply)
 		return !isChunk
 	}
 	c.waitUntil("the divergence is found", func() bool { return victim.hasAlarm(cluster.AlarmDiverged, false) })
@@ -112,7 +115,7 @@ func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 	c.RunFor(2 * testTimeout)
 	for _, node := range []*testNode{leader, victim} {
 		require.True(t, node.hasAlarm(cluster.AlarmNoMajority, false))
-		require.Zero(t, node.getGroup().getDatabase().record.Generation)
+		require.Zero(t, node.getGroup().GetDatabase().Record.Generation)
 	}
 	c.Filter = nil
 	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
@@ -121,18 +124,18 @@ func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 
 func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
-	victim, names := followers[0], []string{divergedPrefix + "1", divergedPrefix + "1-2"}
+	victim, names := followers[0], []string{raftstore.DivergedPrefix + "1", raftstore.DivergedPrefix + "1-2"}
 	for _, name := range names {
-		diverged := victim.getGroup().getDatabase()
-		require.NoError(t, diverged.db.Set([]byte(alteredKey), []byte(name)))
+		diverged := victim.getGroup().GetDatabase()
+		require.NoError(t, diverged.DB.Set([]byte(alteredKey), []byte(name)))
 		leader.Run(leader.getGroup().RequestComparison)
-		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().getDatabase() != diverged })
-		c.RunFor(2 * checksumPollInterval)
+		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().GetDatabase() != diverged })
+		c.RunFor(2 * integrity.ChecksumPollInterval)
 	}
 	for _, name := range names {
 		options := mvcc.NewPebbleOptions(nil)
 		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
-		db, err := pebble.Open(victim.host.store.files.getStorePath(name), options)
+		db, err := pebble.Open(victim.host.store.Files.GetStorePath(name), options)
 		require.NoError(t, err)
 		value, closer, err := db.Get([]byte(alteredKey))
 		require.NoError(t, err)
@@ -176,7 +179,7 @@ func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 			node.alterState(t, map[bool]string{true: strconv.Itoa(index), false: "equal"}[isDisputed])
 		}
 		leader.Run(leader.getGroup().RequestComparison)
-		c.RunFor(2 * checksumPollInterval)
+		c.RunFor(2 * integrity.ChecksumPollInterval)
 		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
 		require.NoError(t, c.restartNode(victim, victim.copyDisk()))
 		c.RunFor(3 * time.Second)
@@ -192,11 +195,11 @@ func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
 	leader.Run(leader.getGroup().RequestComparison)
 	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isComparison := message.(*checksumRequest)
+		_, isComparison := message.(*integrity.ChecksumRequest)
 		return !isComparison
 	}
 	disk := copied.copyDisk()
-	require.NoError(t, disk.RemoveAll(copied.host.store.files.getStorePath(copied.getGroup().getDatabase().record.getDirectoryName())))
+	require.NoError(t, disk.RemoveAll(copied.host.store.Files.GetStorePath(copied.getGroup().GetDatabase().Record.GetDirectoryName())))
 	for range 2 {
 		require.NoError(t, c.restartNode(copied, disk))
 		c.waitUntilApplied(copied, leader.getGroup().GetAppliedIndex())

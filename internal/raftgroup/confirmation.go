@@ -49,7 +49,7 @@ func (c *confirmer) repeatConfirmation() {
 	}
 	for _, id := range c.core.applied.Voters {
 		if id != c.core.ID {
-			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.outbox.newPeerHeader(id, c.core.GetTerm()), Number: c.lastConfirmation})
+			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{PeerHeader: c.outbox.newPeerHeader(id, c.core.GetTerm()), Number: c.lastConfirmation})
 		}
 	}
 }
@@ -57,7 +57,7 @@ func (c *confirmer) repeatConfirmation() {
 func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 	switch {
 	case !message.IsReply && (message.Term >= c.core.GetTerm() || failpoint.IsEnabled("confirmation-ignores-term")):
-		reply := &confirmMessage{peerHeader: c.outbox.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
+		reply := &confirmMessage{PeerHeader: c.outbox.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
 		c.loop.NotifyOverPath(message.From.GetNode(), reply)
 	case message.IsReply && c.core.IsLeader() && message.Term == c.core.GetTerm():
 		c.confirmedNumbers[message.From] = max(c.confirmedNumbers[message.From], message.Number)
@@ -68,7 +68,7 @@ func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 func (c *confirmer) completeConfirmations() {
 	for len(c.confirmations) > 0 {
 		oldest := c.confirmations[0]
-		if !c.core.applied.hasQuorum(func(id domain.ReplicaID) bool {
+		if !c.core.applied.HasQuorum(func(id domain.ReplicaID) bool {
 			return id == c.core.ID || c.confirmedNumbers[id] >= oldest.number || failpoint.IsEnabled("no-confirmation")
 		}) {
 			return

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -33,7 +34,7 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 		`cp copy/store/wal/* data/store/wal && rm data/store/marker/*`: true,
 	}
 	for name, getIdentity := range map[string]func(string, string) (string, error){
-		"default": GetFileIdentity, "no statx": getIdentityWithoutBirthTime, "no generation": getIdentityByChangeTime,
+		"default": raftstore.GetFileIdentity, "no statx": raftstore.GetIdentityWithoutBirthTime, "no generation": raftstore.GetIdentityByChangeTime,
 	} {
 		for script, expectedCopy := range scripts {
 			t.Run(name+"/"+script, func(t *testing.T) {
@@ -60,7 +61,7 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				runScript(`cp -a data copy`)
 				isClosed := false
 				node.Run(func() {
-					host.store.advanceSequence()
+					host.store.AdvanceSequence()
 					host.Close(func() { isClosed = true })
 				})
 				require.True(t, simulated.RunUntil(testTimeout, func() bool { return isClosed }))

@@ -18,6 +18,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -42,7 +44,7 @@ func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCl
 	c.commitValues(leader, 20)
 	for _, node := range c.nodes {
 		c.waitUntilApplied(node, leader.getGroup().GetLastIndex())
-		require.NoError(t, node.getGroup().getDatabase().db.Flush())
+		require.NoError(t, node.getGroup().GetDatabase().DB.Flush())
 	}
 	c.commitValues(leader, 5)
 	c.RunFor(time.Second)
@@ -57,15 +59,15 @@ func (c *testCluster) commitValues(leader *testNode, count int) {
 
 // findFile returns the last path that matches pattern in a directory of the store.
 func (n *testNode) findFile(t *testing.T, directoryName, pattern string) string {
-	names, err := n.host.store.files.listNames(n.host.store.files.getStorePath(directoryName), "")
+	names, err := n.host.store.Files.ListNames(n.host.store.Files.GetStorePath(directoryName), "")
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
 	require.NotEmpty(t, names, "files that match %q", pattern)
-	return path.Join(n.host.store.files.getStorePath(directoryName), names[len(names)-1])
+	return path.Join(n.host.store.Files.GetStorePath(directoryName), names[len(names)-1])
 }
 
 func (n *testNode) findDatabaseFile(t *testing.T, pattern string) string {
-	return n.findFile(t, n.host.store.findReplica(testShard).getDirectoryName(), pattern)
+	return n.findFile(t, n.host.store.FindReplica(testShard).GetDirectoryName(), pattern)
 }
 
 func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
@@ -73,9 +75,9 @@ func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
 }
 
 func (n *testNode) readState(t *testing.T) (records []string) {
-	view := n.getGroup().getDatabase().openView()
-	defer view.close()
-	_, err := view.visitRecords(nil, 1<<30, func(key, value []byte) error {
+	view := n.getGroup().GetDatabase().OpenView()
+	defer view.Close()
+	_, err := view.VisitRecords(nil, 1<<30, func(key, value []byte) error {
 		records = append(records, string(key)+"="+string(value))
 		return nil
 	})
@@ -160,8 +162,8 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&scrubbedFile{FileVerifier: node.getGroup().getDatabase().db.NewFileVerifier(node.host.store.files.fs, filePath), path: filePath}).verifyNextBlocks()
-				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
+				err := (&integrity.ScrubbedFile{FileVerifier: node.getGroup().GetDatabase().DB.NewFileVerifier(node.host.store.Files.FS, filePath), Path: filePath}).VerifyNextBlocks()
+				require.Equal(t, isFlipped, raftstore.IsDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}
 	}
@@ -186,7 +188,7 @@ func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
 func TestCopiesOfAllNodesRebuildADamagedReplica(t *testing.T) {
 	c, victim, followers := startFilledCluster(t, 3, Options{})
 	require.NoError(t, victim.disk.Remove(victim.findDatabaseFile(t, "*.sst")))
-	require.NoError(t, syncTree(victim.disk, testDirectory))
+	require.NoError(t, raftstore.SyncTree(victim.disk, testDirectory))
 	c.restartInVersion(codec.MaxVersion, c.nodes, c.nodes)
 	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
 }
@@ -246,10 +248,10 @@ func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 		return options
 	}})
 	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
-	damaged := victim.getGroup().getDatabase()
-	require.NoError(t, damaged.db.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
-	require.NoError(t, damaged.db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	require.Eventually(t, func() bool { return hasRewriteBegun.Load() && damaged.getDamage() != nil }, time.Minute, time.Millisecond)
+	damaged := victim.getGroup().GetDatabase()
+	require.NoError(t, damaged.DB.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
+	require.NoError(t, damaged.DB.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.Eventually(t, func() bool { return hasRewriteBegun.Load() && damaged.GetDamage() != nil }, time.Minute, time.Millisecond)
 	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
 }
 
@@ -259,9 +261,9 @@ func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
 			t.Run(name+"/"+pattern, func(t *testing.T) {
 				c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
 				c.commitValues(victim, 70)
-				fileDamages[name](t, victim.disk, victim.findFile(t, logName, pattern))
+				fileDamages[name](t, victim.disk, victim.findFile(t, raftstore.LogName, pattern))
 				c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
-				require.Zero(t, victim.getGroup().getDatabase().record.Generation)
+				require.Zero(t, victim.getGroup().GetDatabase().Record.Generation)
 			})
 		}
 	}
@@ -269,11 +271,15 @@ func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
 
 func TestDamagedSegmentAtAStartKeepsTheDisk(t *testing.T) {
 	for name, damageLog := range map[string]func(*testing.T, *testNode){
-		"entry in the last segment": func(t *testing.T, n *testNode) { flipByte(t, n.disk, n.findFile(t, logName, "*.wal"), findValue) },
-		"earlier checkpoint": func(t *testing.T, n *testNode) {
-			fileDamages["flipped byte"](t, n.disk, n.findFile(t, logName, "*1.wal"))
+		"entry in the last segment": func(t *testing.T, n *testNode) {
+			flipByte(t, n.disk, n.findFile(t, raftstore.LogName, "*.wal"), findValue)
 		},
-		"missing earlier segment": func(t *testing.T, n *testNode) { fileDamages["removal"](t, n.disk, n.findFile(t, logName, "*1.wal")) },
+		"earlier checkpoint": func(t *testing.T, n *testNode) {
+			fileDamages["flipped byte"](t, n.disk, n.findFile(t, raftstore.LogName, "*1.wal"))
+		},
+		"missing earlier segment": func(t *testing.T, n *testNode) {
+			fileDamages["removal"](t, n.disk, n.findFile(t, raftstore.LogName, "*1.wal"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
@@ -290,7 +296,7 @@ func TestQuarantineIsDeletedOnlyByTheClusterThatReplacedIt(t *testing.T) {
 	for _, isSameCluster := range []bool{false, true} {
 		c, node, _ := startFilledCluster(t, 1, Options{})
 		formerDisk := node.host.GetDisk()
-		fileDamages["flipped byte"](t, node.disk, node.findFile(t, logName, "*.wal"))
+		fileDamages["flipped byte"](t, node.disk, node.findFile(t, raftstore.LogName, "*.wal"))
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
 		registerDisk := func(disk domain.DiskID) {
 			node.Run(func() {
@@ -323,15 +329,15 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 			c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
 			index := c.proposeEntry(victim, []byte("uncommitted"))
 			if isDamaged {
-				victim.getGroup().getDatabase().recordDamage(errDamaged)
+				victim.getGroup().GetDatabase().RecordDamage(raftstore.ErrDamaged)
 			}
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.store.getLog().GetSize(), int64((laggingLogFactor+3)*maxLogBytes))
+				require.Less(t, victim.host.store.GetLog().GetSize(), int64((raftstore.LaggingLogFactor+3)*maxLogBytes))
 			}
 			if isDamaged {
-				victim.findFile(t, logName, wal.ArchivePrefix+"*")
+				victim.findFile(t, raftstore.LogName, wal.ArchivePrefix+"*")
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 type deletionQuery struct {
 	Shard   domain.ShardID
 	Replica domain.ReplicaID
-	Last    historyPoint
+	Last    raftstore.HistoryPoint
 }
 
 // Code implements codec.Coder.
@@ -58,11 +59,11 @@ func (s *groupSet) handleDeletionQuery(caller eventloop.Caller, query *deletionQ
 		s.loop.Reply(caller, reply)
 		return
 	}
-	db, applied := group.database.db, group.applied
+	db, applied := group.database.DB, group.applied
 	group.RunInBackground(func() (err error) {
-		reply.IsForked, err = query.Last.isContradictedBy(db)
+		reply.IsForked, err = query.Last.IsContradictedBy(db)
 		reply.IsRedundant = !reply.IsForked && applied.Index >= query.Last.Index && applied.Term >= query.Last.Term &&
-			!slices.Contains(applied.listMembers(), query.Replica)
+			!slices.Contains(applied.ListMembers(), query.Replica)
 		return err
 	}, func(err error) {
 		if err == nil {

@@ -18,7 +18,7 @@ func (h *Host) startWitness() error {
 		if err := h.options.BootRecord.WriteSequence(own.Disk, own.Sequence); err != nil {
 			return fmt.Errorf("write the boot record: %w", err)
 		}
-		h.store.bootRecord = h.options.BootRecord
+		h.store.BootRecord = h.options.BootRecord
 	}
 	h.witness.Start()
 	h.loop.RunEvery(witness.WarningInterval, h.warnOfSuspectReplicas)
@@ -30,13 +30,13 @@ func (h *Host) checkDisk(task *eventloop.Task) {
 	if h.replayCatalog(task); !h.witness.CompareDisk(task) {
 		return
 	}
-	if err := h.store.copyDetector.markAsOriginal(task, h.witness.GetOwnLSN().Sequence); err != nil {
+	if err := h.store.CopyDetector.MarkAsOriginal(task, h.witness.GetOwnLSN().Sequence); err != nil {
 		h.reportError(err)
 		return
 	}
 	// One write replaces the evidence against the disk with the record of its consequences.
-	h.store.addValue(wal.LostTailKey, nil)
-	h.witness.AnnounceStart(task, func() { h.store.bootRecord = h.options.BootRecord })
+	h.store.AddValue(wal.LostTailKey, nil)
+	h.witness.AnnounceStart(task, func() { h.store.BootRecord = h.options.BootRecord })
 }
 
 // replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
@@ -55,9 +55,9 @@ func (h *Host) replayCatalog(task *eventloop.Task) {
 // witnessHost implements witness.Host and witness.Log.
 type witnessHost struct{ *Host }
 
-func (h witnessHost) AddValue(key string, value []byte)      { h.store.addValue(key, value) }
-func (h witnessHost) AdvanceSequence()                       { h.store.advanceSequence() }
-func (h witnessHost) AddCallback(callback func())            { h.store.addCallback(callback) }
+func (h witnessHost) AddValue(key string, value []byte)      { h.store.AddValue(key, value) }
+func (h witnessHost) AdvanceSequence()                       { h.store.AdvanceSequence() }
+func (h witnessHost) AddCallback(callback func())            { h.store.AddCallback(callback) }
 func (h witnessHost) GetMembers() witness.Members            { return h.options.GetWitnesses() }
 func (h witnessHost) IsStopping() bool                       { return h.isStopping() }
 func (h witnessHost) StoreState()                            { h.storeSuspicion() }
@@ -66,7 +66,7 @@ func (h witnessHost) ReportRollback(err error, wasUsed bool) { h.reportRollback(
 
 func (h witnessHost) ListPeers() (nodes []domain.NodeID) {
 	for _, group := range h.ListGroups() {
-		for _, member := range group.getAppliedState().listMembers() {
+		for _, member := range group.GetAppliedState().ListMembers() {
 			nodes = append(nodes, member.GetNode())
 		}
 	}
@@ -74,11 +74,11 @@ func (h witnessHost) ListPeers() (nodes []domain.NodeID) {
 }
 
 func (h witnessHost) isClusterFounded() bool {
-	return h.loop.GetClusterID() != 0 || h.store.getCatalogVersion() != 0
+	return h.loop.GetClusterID() != 0 || h.store.GetCatalogVersion() != 0
 }
 
 func (h witnessHost) LacksCatalogReplica() bool {
-	return h.isClusterFounded() && h.store.findReplica(domain.CatalogShard) == nil
+	return h.isClusterFounded() && h.store.FindReplica(domain.CatalogShard) == nil
 }
 
 // ListReplacedShards is incomplete while the node has no view, or still replays its catalog replica.

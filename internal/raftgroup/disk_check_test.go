@@ -97,7 +97,7 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 			}
 			c.RunFor(time.Second)
 			removed := witnesses[1].host
-			removed.store.setCatalogVersion(test.deletionVersion)
+			removed.store.SetCatalogVersion(test.deletionVersion)
 			removed.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: test.coordinators} }
 			require.NoError(t, c.restartNode(rolledBack, oldDisk))
 			c.RunFor(time.Minute)

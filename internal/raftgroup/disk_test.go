@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
@@ -55,10 +56,10 @@ func TestUnknownDiskFormatIsRefusedWithoutQuarantine(t *testing.T) {
 	node, _ := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	node.Run(func() {
-		node.host.SetValue(diskKey, codec.Append(nil, &diskRecord{Format: diskFormatVersion + 1, Node: node.id}), nil)
+		node.host.SetValue(raftstore.DiskKey, codec.Append(nil, &raftstore.DiskRecord{Format: raftstore.DiskFormatVersion + 1, Node: node.id}), nil)
 	})
 	c.RunFor(time.Second)
-	require.ErrorIs(t, c.restartNode(node, node.copyDisk()), ErrUnsupportedData)
+	require.ErrorIs(t, c.restartNode(node, node.copyDisk()), raftstore.ErrUnsupportedData)
 	require.False(t, node.hasQuarantine())
 }
 
@@ -67,7 +68,7 @@ func TestUnknownEntryFormatHaltsWithoutQuarantine(t *testing.T) {
 	node, _ := c.waitForLeader(c.nodes)
 	c.proposeEntry(node, []byte("fail"))
 	c.waitUntil("the node halts", node.IsDown)
-	require.ErrorIs(t, node.HaltError, ErrUnsupportedData)
+	require.ErrorIs(t, node.HaltError, raftstore.ErrUnsupportedData)
 	require.False(t, node.hasQuarantine())
 }
 
@@ -77,7 +78,7 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("irreplaceable"))
 	disk := node.copyDisk()
-	segment, err := disk.OpenReadWrite(node.host.store.files.getStorePath(logName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
+	segment, err := disk.OpenReadWrite(node.host.store.Files.GetStorePath(raftstore.LogName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = segment.WriteAt([]byte("damage"), 20)
 	require.NoError(t, err)
@@ -93,8 +94,8 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 
 func TestPauseDuringDiskWorkDoesNotHalt(t *testing.T) {
 	for name, isBusy := range map[string]func(*testNode) bool{
-		"log write": func(node *testNode) bool { return node.host.store.isWriting },
-		"apply":     func(node *testNode) bool { return node.getGroup().isApplying() },
+		"log write": func(node *testNode) bool { return node.host.store.IsWriting },
+		"apply":     func(node *testNode) bool { return node.getGroup().IsApplying() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Options{})

@@ -38,7 +38,7 @@ func (c *testCluster) requireEntryOnNodes(nodes []*testNode, index uint64, expec
 	lastIndex := c.commitEntry(leader, []byte("last"))
 	for _, node := range nodes {
 		c.waitUntilApplied(node, lastIndex)
-		entries, err := node.host.store.getLog().GetEntries(node.getGroup().ID, index, index+1, 0)
+		entries, err := node.host.store.GetLog().GetEntries(node.getGroup().ID, index, index+1, 0)
 		require.NoError(c.t, err)
 		require.Equal(c.t, expected, string(entries[0].Data), "entry %d on node %d", index, node.id)
 	}

@@ -76,7 +76,7 @@ func (e *elector) getHeartbeatTickCount() int {
 	switch {
 	case e.core.isRaftLeader && (!e.core.isLeader && e.voteWait.backoff > 0 || e.getBurstInterval() > 0):
 		return slowTickCount
-	case e.core.applied.Term == e.core.GetTerm() && e.loop.GetTime()-e.group.getApplyTime() > idleDelay && (!e.core.isRaftLeader || e.core.applied.hasQuorum(e.peers.isPeerActive)):
+	case e.core.applied.Term == e.core.GetTerm() && e.loop.GetTime()-e.group.getApplyTime() > idleDelay && (!e.core.isRaftLeader || e.core.applied.HasQuorum(e.peers.isPeerActive)):
 		return 2
 	}
 	return 1
@@ -164,7 +164,7 @@ func (e *elector) getAttestationLatency() time.Duration {
 // candidate too, and the voters that answer are no quorum without rival, neither can win. The lower ID then campaigns at once.
 func (e *elector) resolveSplitVote(rival domain.ReplicaID) {
 	canVote := func(id domain.ReplicaID) bool { return id != rival && !e.loop.GetPath(id.GetNode()).IsSilent() }
-	if e.core.leader == 0 && e.core.hardState.GetVote() == uint64(e.core.ID) && e.core.ID < rival && !e.core.applied.hasQuorum(canVote) {
+	if e.core.leader == 0 && e.core.hardState.GetVote() == uint64(e.core.ID) && e.core.ID < rival && !e.core.applied.HasQuorum(canVote) {
 		e.scheduleElection(0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -20,7 +21,7 @@ type forkDetector struct {
 	core          *raftCore
 	peers         *peerSet
 	log           *wal.Log
-	store         *diskStore
+	store         *raftstore.Store
 	wakeLifecycle func()
 
 	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
@@ -77,7 +78,7 @@ func (f *forkDetector) findForkIndex(message *raftMessage, current *raftpb.HardS
 		if entry.Index > max(commitIndex, storedIndex) {
 			break
 		}
-		if entry.Index <= commitIndex && hasOtherTerm(entry.Index, entry.Term) || f.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
+		if entry.Index <= commitIndex && hasOtherTerm(entry.Index, entry.Term) || f.hasOtherData(entry.Index, entry.Term, raftstore.ComputeEntryChecksum(entry.Data)) {
 			return entry.Index
 		}
 	}
@@ -116,7 +117,7 @@ func (f *forkDetector) readEntryChecksum(index, term uint64) uint32 {
 	if err != nil || entries[0].GetTerm() != term {
 		return 0
 	}
-	return computeEntryChecksum(entries[0].Data)
+	return raftstore.ComputeEntryChecksum(entries[0].Data)
 }
 
 func (f *forkDetector) hasOtherData(index, term uint64, checksum uint32) bool {
@@ -125,18 +126,18 @@ func (f *forkDetector) hasOtherData(index, term uint64, checksum uint32) bool {
 }
 
 // checkStagedHistory reports whether the staged snapshot may replace the replica's state.
-func (f *forkDetector) checkStagedHistory(task *eventloop.Task, staged *database) bool {
+func (f *forkDetector) checkStagedHistory(task *eventloop.Task, staged *raftstore.Database) bool {
 	for f.core.applied.Index < f.core.hardState.GetCommit() {
 		task.Sleep(time.Millisecond)
 	}
 	point, isRead := f.readHistoryPoint(task)
 	isForked := false
-	isRead = isRead && f.store.awaitDatabase(task, staged, func() (err error) {
-		isForked, err = point.isContradictedBy(staged.db)
+	isRead = isRead && f.store.AwaitDatabase(task, staged, func() (err error) {
+		isForked, err = point.IsContradictedBy(staged.DB)
 		return err
 	})
 	if isRead && isForked {
-		f.reportFork(point.Index, staged.flushed.Term)
+		f.reportFork(point.Index, staged.Flushed.Term)
 	}
 	return isRead && !isForked
 }
@@ -149,10 +150,10 @@ func (f *forkDetector) reportFork(index, forkTerm uint64) {
 }
 
 // readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
-func (f *forkDetector) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
-	d, point := f.core.database, historyPoint{Index: f.core.applied.Index, Term: f.core.applied.Term}
-	ok = f.store.awaitDatabase(task, d, func() (err error) {
-		point.TermChecksum, err = engine.ReadValue(d.db, encodeTermChecksumKey(point.Term))
+func (f *forkDetector) readHistoryPoint(task *eventloop.Task) (point raftstore.HistoryPoint, ok bool) {
+	d, point := f.core.database, raftstore.HistoryPoint{Index: f.core.applied.Index, Term: f.core.applied.Term}
+	ok = f.store.AwaitDatabase(task, d, func() (err error) {
+		point.TermChecksum, err = engine.ReadValue(d.DB, raftstore.EncodeTermChecksumKey(point.Term))
 		return err
 	})
 	return point, ok
@@ -161,15 +162,15 @@ func (f *forkDetector) readHistoryPoint(task *eventloop.Task) (point historyPoin
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
 // The stored commit index trails, so the last entries may have been acknowledged too.
 func (g *Group) applyRemainingEntries() error {
-	if _, err := g.store.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
+	if _, err := g.store.ApplyLog(g.ID, g.database.DB, g.machine, g.applied); err != nil {
 		return err
 	}
-	return g.database.db.Flush()
+	return g.database.DB.Flush()
 }
 
 // forkedReplica describes a replica that closeIfForked has closed.
 type forkedReplica struct {
-	Record replicaRecord
+	Record raftstore.ReplicaRecord
 	// Applied is the last entry that the replica knew to be committed.
 	Applied wal.Position
 	// ForkTerm is a term of the group's history after the fork, or zero if none is known.
@@ -186,13 +187,13 @@ func (g *Group) closeIfForked(task *eventloop.Task) *forkedReplica {
 	}
 	g.stop()
 	// Only damage lets the node continue after a failure, and that database is kept as it is.
-	g.store.awaitDatabase(task, g.database, g.applyRemainingEntries)
-	g.set.stopReplica(g.Shard, retention{})
-	g.store.waitForRetiredDatabases(task, g.ID)
-	return &forkedReplica{g.database.record, wal.Position{Index: g.applied.Index, Term: g.applied.Term}, g.forkDetector.forkTerm}
+	g.store.AwaitDatabase(task, g.database, g.applyRemainingEntries)
+	g.set.stopReplica(g.Shard, raftstore.Retention{})
+	g.store.WaitForRetiredDatabases(task, g.ID)
+	return &forkedReplica{g.database.Record, wal.Position{Index: g.applied.Index, Term: g.applied.Term}, g.forkDetector.forkTerm}
 }
 
 // readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
-func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
+func (g *Group) readHistoryPoint(task *eventloop.Task) (point raftstore.HistoryPoint, ok bool) {
 	return g.forkDetector.readHistoryPoint(task)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -29,7 +30,7 @@ const (
 // forkArchiver moves the databases with entries that their group lacks out of the store, and raises their alarms.
 type forkArchiver struct {
 	loop   *eventloop.Loop
-	store  *diskStore
+	store  *raftstore.Store
 	groups *groupSet
 	// undrainedNames holds the kept databases of removed shards. Its elements are immutable.
 	undrainedNames []string
@@ -44,17 +45,17 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 			continue
 		}
 		record, name := forked.Record, fmt.Sprintf(forkNameFormat, group.Shard, forked.Applied.Term, forked.Applied.Index)
-		hardState := a.store.getLog().GetHardState(group.ID)
+		hardState := a.store.GetLog().GetHardState(group.ID)
 		hardState.Commit = nil
 		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
-		a.store.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(forked.ForkTerm, 1) - 1}, HardState: hardState})
-		a.store.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
-		task.Wait(a.store.addCallback)
+		a.store.AddUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(forked.ForkTerm, 1) - 1}, HardState: hardState})
+		a.store.AddValue(forkKey, []byte(record.GetDirectoryName()+" "+name))
+		task.Wait(a.store.AddCallback)
 		task.RunInBackground(func() { err = a.moveLastFork() })
 		if err != nil {
 			return err
 		}
-		a.groups.getRebuilder().startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
+		a.groups.getRebuilder().StartRebuild(record, fmt.Errorf("its database has been moved to %q", name))
 		a.loop.StartTask(a.reportPreservedDatabases)
 	}
 	return nil
@@ -62,11 +63,11 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 
 // moveLastFork performs the rename of forkKey, unless that has been done.
 func (a *forkArchiver) moveLastFork() error {
-	oldName, newName, isRecorded := strings.Cut(string(a.store.getLog().GetValue(forkKey)), " ")
+	oldName, newName, isRecorded := strings.Cut(string(a.store.GetLog().GetValue(forkKey)), " ")
 	if !isRecorded {
 		return nil
 	}
-	return a.store.files.moveOutOfStore(oldName, newName)
+	return a.store.Files.MoveOutOfStore(oldName, newName)
 }
 
 // reportPreservedDatabases keeps an alarm active for each fork, and updates undrainedNames, until no preserved database is left.
@@ -74,18 +75,18 @@ func (a *forkArchiver) reportPreservedDatabases(task *eventloop.Task) {
 	for shards := []domain.ShardID(nil); ; task.Sleep(maintenanceInterval) {
 		var names []string
 		var err error
-		task.RunInBackground(func() { names, err = a.store.files.listNames(a.store.files.directory, "") })
+		task.RunInBackground(func() { names, err = a.store.Files.ListNames(a.store.Files.Directory, "") })
 		if err != nil {
 			continue
 		}
 		for _, shard := range shards {
-			a.store.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
+			a.store.Alarms.ResolveAlarms(shard, cluster.AlarmUnknownEntries)
 		}
 		shards, a.undrainedNames = nil, nil
 		for _, name := range names {
 			var shard domain.ShardID
 			if _, err := fmt.Sscanf(name, forkNameFormat, &shard, new(uint64), new(uint64)); err == nil {
-				a.store.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
+				a.store.Alarms.RaiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
 				shards = append(shards, shard)
 			} else if strings.HasPrefix(name, undrainedPrefix) {
 				a.undrainedNames = append(a.undrainedNames, name)
@@ -98,12 +99,12 @@ func (a *forkArchiver) reportPreservedDatabases(task *eventloop.Task) {
 }
 
 // preserveReplacedReplica keeps the data of record like that of a fork.
-func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) error {
-	return a.preserveAsFork(task, record, func(DetachedMachine) bool { return true })
+func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record raftstore.ReplicaRecord) error {
+	return a.preserveAsFork(task, record, func(raftstore.DetachedMachine) bool { return true })
 }
 
-func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record replicaRecord, isNeeded func(DetachedMachine) bool) error {
-	last := a.store.describeLog(record.ID, nil)
+func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record raftstore.ReplicaRecord, isNeeded func(raftstore.DetachedMachine) bool) error {
+	last := a.store.DescribeLog(record.ID, nil)
 	if last.LastIndex == 0 {
 		return nil
 	}
@@ -114,22 +115,22 @@ func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record replicaRecord
 
 // preserveReplica keeps the database and the log of a stopped replica as name in Options.Directory, unless an earlier attempt has
 // done so, or isNeeded returns false after its last entry. A damaged database proves nothing, and is always kept.
-func (a *forkArchiver) preserveReplica(task *eventloop.Task, record replicaRecord, name string, isNeeded func(DetachedMachine) bool) (err error) {
-	copied, isKept := &database{record: record}, false
-	copied.record.Generation++
+func (a *forkArchiver) preserveReplica(task *eventloop.Task, record raftstore.ReplicaRecord, name string, isNeeded func(raftstore.DetachedMachine) bool) (err error) {
+	copied, isKept := &raftstore.Database{Record: record}, false
+	copied.Record.Generation++
 	task.RunInBackground(func() {
-		if _, statErr := a.store.files.fs.Stat(a.store.files.fs.PathJoin(a.store.files.directory, name)); statErr == nil {
+		if _, statErr := a.store.Files.FS.Stat(a.store.Files.FS.PathJoin(a.store.Files.Directory, name)); statErr == nil {
 			return
 		}
-		err = a.store.checkpointReplica(record, copied, func(machine DetachedMachine) error {
+		err = a.store.CheckpointReplica(record, copied, func(machine raftstore.DetachedMachine) error {
 			isKept = isNeeded(machine)
 			return nil
 		})
 		if err == nil && isKept {
-			err = a.store.files.moveOutOfStore(copied.record.getDirectoryName(), name)
-		} else if isDamage(err) {
-			if isKept, err = true, a.saveLogEntries(record); err == nil || isMediaError(err) {
-				err = a.store.files.moveOutOfStore(record.getDirectoryName(), name)
+			err = a.store.Files.MoveOutOfStore(copied.Record.GetDirectoryName(), name)
+		} else if raftstore.IsDamage(err) {
+			if isKept, err = true, a.saveLogEntries(record); err == nil || raftstore.IsMediaError(err) {
+				err = a.store.Files.MoveOutOfStore(record.GetDirectoryName(), name)
 			}
 		}
 	})
@@ -140,8 +141,8 @@ func (a *forkArchiver) preserveReplica(task *eventloop.Task, record replicaRecor
 }
 
 // saveLogEntries writes forkLogName into the damaged database of record, which cannot apply them.
-func (a *forkArchiver) saveLogEntries(record replicaRecord) error {
-	fs, log, directory := a.store.files.fs, a.store.getLog(), a.store.files.getStorePath(record.getDirectoryName())
+func (a *forkArchiver) saveLogEntries(record raftstore.ReplicaRecord) error {
+	fs, log, directory := a.store.Files.FS, a.store.GetLog(), a.store.Files.GetStorePath(record.GetDirectoryName())
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -155,5 +156,5 @@ func (a *forkArchiver) saveLogEntries(record replicaRecord) error {
 			_, err = protodelim.MarshalTo(file, entries[0])
 		}
 	}
-	return errors.Join(err, file.Sync(), file.Close(), a.store.files.syncDirectory(directory))
+	return errors.Join(err, file.Sync(), file.Close(), a.store.Files.SyncDirectory(directory))
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -79,7 +81,7 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.waitUntil("the alarm is raised again", c.hasForkAlarm)
 
-	names, err := c.intact.host.store.files.listNames(testDirectory, forkPrefix)
+	names, err := c.intact.host.store.Files.ListNames(testDirectory, forkPrefix)
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
@@ -121,7 +123,7 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			c.commitOtherEntries(1, 1)
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(2*lostEntryCount, 1))
-			value, err := engine.ReadValue(c.intact.getGroup().getDatabase().db, fmt.Appendf(nil, "%010d", c.lostIndex))
+			value, err := engine.ReadValue(c.intact.getGroup().GetDatabase().DB, fmt.Appendf(nil, "%010d", c.lostIndex))
 			require.NoError(t, err)
 			require.NotEqual(t, "lost", string(value), "the rebuilt replica must equal its group")
 		})
@@ -134,7 +136,7 @@ func TestForkIsFoundBeyondTheStoredCommitIndex(t *testing.T) {
 	c.RunFor(time.Second)
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
 	c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
-	require.Less(t, c.intact.host.store.getLog().GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
+	require.Less(t, c.intact.host.store.GetLog().GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
 	diskWithPageCache := world.CopyWithPageCache(c.intact.disk)
 	c.intact.Crash()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
@@ -165,17 +167,17 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 	require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.intact.Run(func() { c.intact.host.Reconcile(state) })
 	c.requirePreservedEntries()
-	require.Empty(t, c.intact.host.store.listReplicas())
+	require.Empty(t, c.intact.host.store.ListReplicas())
 }
 
 func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 	for name, isCrashDue := range map[string]func(*Host) bool{
 		"after the rename": func(h *Host) bool {
-			names, _ := h.store.files.listNames(testDirectory, forkPrefix)
+			names, _ := h.store.Files.ListNames(testDirectory, forkPrefix)
 			return len(names) > 0
 		},
 		"after the log reset": func(h *Host) bool {
-			_, lastIndex := h.store.getLog().GetBounds(domain.NewReplicaID(1, h.loop.ID))
+			_, lastIndex := h.store.GetLog().GetBounds(domain.NewReplicaID(1, h.loop.ID))
 			return lastIndex == 0
 		},
 	} {
@@ -185,7 +187,7 @@ func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 			c.waitUntil("the crash is due", func() bool { return isCrashDue(c.intact.host) })
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
-			_, lastIndex := c.intact.host.store.getLog().GetBounds(domain.NewReplicaID(1, c.intact.id))
+			_, lastIndex := c.intact.host.store.GetLog().GetBounds(domain.NewReplicaID(1, c.intact.id))
 			require.Zero(t, lastIndex, "the rebuilt replica would apply the forked entries of its log")
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(1, 1))
@@ -233,15 +235,15 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 			_, followers := c.waitForLeader(c.nodes)
 			victim := followers[0]
 			victim.Run(func() {
-				if victim.getGroup().getDatabase().recordDamage(errDiverged); isStopped {
+				if victim.getGroup().GetDatabase().RecordDamage(integrity.ErrDiverged); isStopped {
 					victim.host.groups.stopDamagedGroups()
 				}
 				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})
-			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.store.listReplicas()) == 0 })
+			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.store.ListReplicas()) == 0 })
 			c.RunFor(time.Second)
 			require.NoError(t, victim.HaltError)
-			victim.findFile(t, divergedPrefix+"1", "*.sst")
+			victim.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
 		})
 	}
 }

@@ -8,34 +8,36 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
-		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
-		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
+		&raftstore.DiskRecord{Format: raftstore.DiskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
+		&raftstore.Manifest{CatalogVersion: 1, Replicas: []raftstore.ReplicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
 		&suspicionRecord{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
-		&appliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
+		&raftstore.AppliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
 	} {
 		f.Add(codec.Append(nil, seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		wiretest.CheckRoundTrip[diskRecord](t, data)
-		wiretest.CheckRoundTrip[manifest](t, data)
+		wiretest.CheckRoundTrip[raftstore.DiskRecord](t, data)
+		wiretest.CheckRoundTrip[raftstore.Manifest](t, data)
 		wiretest.CheckRoundTrip[suspicionRecord](t, data)
-		wiretest.CheckRoundTrip[appliedState](t, data)
+		wiretest.CheckRoundTrip[raftstore.AppliedState](t, data)
 	})
 }
 
 func FuzzMessages(f *testing.F) {
-	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: witness.DurableLSN{Disk: 5, Sequence: 6}}
+	header := raftstore.PeerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: witness.DurableLSN{Disk: 5, Sequence: 6}}
 	for _, seed := range []codec.Coder{
-		&raftMessage{peerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
-		&confirmMessage{peerHeader: header, Number: 7, IsReply: true},
+		&raftMessage{PeerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
+		&confirmMessage{PeerHeader: header, Number: 7, IsReply: true},
 		&positionReply{Term: 4, AppliedIndex: 7, Voters: []domain.ReplicaID{2, 3}},
-		&chunkRequest{peerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
-		&chunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
+		&snapshot.ChunkRequest{PeerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
+		&snapshot.ChunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
 	} {
 		f.Add(codec.Append(nil, seed))
 	}
@@ -43,7 +45,7 @@ func FuzzMessages(f *testing.F) {
 		wiretest.CheckRoundTrip[raftMessage](t, data)
 		wiretest.CheckRoundTrip[confirmMessage](t, data)
 		wiretest.CheckRoundTrip[positionReply](t, data)
-		wiretest.CheckRoundTrip[chunkRequest](t, data)
-		wiretest.CheckRoundTrip[chunkReply](t, data)
+		wiretest.CheckRoundTrip[snapshot.ChunkRequest](t, data)
+		wiretest.CheckRoundTrip[snapshot.ChunkReply](t, data)
 	})
 }

@@ -14,13 +14,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
 // Machine is the replicated state of a group.
 type Machine interface {
-	Applier
+	raftstore.Applier
 	// OnApplied receives the result of each Apply on the loop, in log order.
-	OnApplied(entry Entry, result any)
+	OnApplied(entry raftstore.Entry, result any)
 	// OnLeadership receives true once this replica leads and has applied its term's first entry,
 	// and false when that leadership ends. Unapplied proposals then have unknown outcomes.
 	OnLeadership(isLeader bool)
@@ -32,7 +35,7 @@ type Machine interface {
 type Group struct {
 	raftCore
 	set             *groupSet
-	store           *diskStore
+	store           *raftstore.Store
 	loop            *eventloop.Loop
 	machine         Machine
 	isBuildingReady bool
@@ -55,17 +58,17 @@ type Group struct {
 	confirmer     confirmer
 	guardDriver   voteGuardDriver
 	reconfigurer  reconfigurer
-	sender        *snapshotSender
+	sender        *snapshot.Sender
 	receiver      snapshotReceiver
-	reclaimer     *reclaimer
-	comparer      *comparer
+	reclaimer     *raftstore.Reclaimer
+	comparer      *integrity.Comparer
 	forkDetector  forkDetector
 }
 
-func newGroup(s *groupSet, opened *database) (*Group, error) {
+func newGroup(s *groupSet, opened *raftstore.Database) (*Group, error) {
 	g := assembleGroup(s, opened)
 	// A commit index is written only along with other changes, so it may trail the database.
-	stored := s.store.getLog().GetHardState(g.ID)
+	stored := s.store.GetLog().GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
 	g.outbox.durableTerm = stored.GetTerm()
 	var err error
@@ -74,7 +77,7 @@ func newGroup(s *groupSet, opened *database) (*Group, error) {
 		ElectionTick: quorumCheckTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger: raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, g.loop.Logger.With("shard", g.Shard)},
 	})
 	if err != nil {
 		return nil, err
@@ -82,31 +85,31 @@ func newGroup(s *groupSet, opened *database) (*Group, error) {
 	return g, g.openMachine(opened)
 }
 
-func (g *Group) openMachine(opened *database) (err error) {
-	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.flushed, opened.flushed.Index, nil
-	g.comparer.resetComparison()
-	if opened.wasDisputed {
-		g.store.alarms.raiseDisputeAlarm(opened.record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
+func (g *Group) openMachine(opened *raftstore.Database) (err error) {
+	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.Flushed, opened.Flushed.Index, nil
+	g.comparer.ResetComparison()
+	if opened.WasDisputed {
+		g.store.Alarms.RaiseDisputeAlarm(opened.Record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
 	}
-	g.machine, err = g.set.options.NewMachine(g, opened.db, opened.seed)
+	g.machine, err = g.set.options.NewMachine(g, opened.DB, opened.Seed)
 	return err
 }
 
-func (g *Group) replaceMachine(installed *database) {
+func (g *Group) replaceMachine(installed *raftstore.Database) {
 	g.machine.Close()
-	g.store.retireDatabase(g.database, retention{shouldDelete: true})
+	g.store.RetireDatabase(g.database, raftstore.Retention{ShouldDelete: true})
 	if err := g.openMachine(installed); err != nil {
 		g.machine = nil
-		_ = g.store.checkDatabase(installed, err)
+		_ = g.store.CheckDatabase(installed, err)
 	}
 }
 
-func (g *Group) start() {
+func (g *Group) startElections() {
 	g.elector.scheduleFirstElection()
 	g.scheduleReady()
 }
 
-func (g *Group) tick() {
+func (g *Group) handleTick() {
 	_, diskStallAge := g.set.GetLogWrites()
 	g.latencies.measureLatencies(diskStallAge)
 	if g.elector.advanceTimers(); g.isRaftLeader {
@@ -120,9 +123,9 @@ func (g *Group) tick() {
 		g.scheduleReady()
 	}
 	g.peers.recordAppliedIndex()
-	g.sender.expireTransfers()
+	g.sender.ExpireTransfers()
 	g.leaderWaiters.answerDueWaiters()
-	g.comparer.requestDueComparisons(g.leader)
+	g.comparer.RequestDueComparisons(g.leader)
 	g.guardDriver.advanceVoteGuard()
 }
 
@@ -146,19 +149,19 @@ func (g *Group) stop() {
 	g.isStopped, g.isRaftLeader, g.leader = true, false, 0
 	g.elector.electionTimer.Stop()
 	g.leaderWaiters.answerDueWaiters()
-	g.sender.stopTransfers()
+	g.sender.StopTransfers()
 	g.receiver.cancelFetch()
-	g.reclaimer.stopCompaction()
-	g.truncator.retained.release()
+	g.reclaimer.StopCompaction()
+	g.truncator.retained.DeleteCopy()
 	g.updateLeadership()
 	if g.machine != nil {
 		g.machine.Close()
 	}
 }
 
-func (g *Group) close(policy retention) {
+func (g *Group) close(policy raftstore.Retention) {
 	g.stop()
-	g.store.retireDatabase(g.database, policy)
+	g.store.RetireDatabase(g.database, policy)
 }
 
 // GetMachine returns the state machine. Installing a snapshot replaces it.
@@ -180,14 +183,14 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		g.set.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
 		return 0, false
 	}
-	g.truncator.retained.recordProposal(len(data))
+	g.truncator.retained.RecordProposal(len(data))
 	return g.appendEntry(func() error { return g.raft.Propose(data) })
 }
 
 // RunInBackground runs work while the machine's database stays open. An error from work is reported
 // to the host, and also passed to done. It must not be called after Machine.Close.
 func (g *Group) RunInBackground(work func() error, done func(error)) {
-	g.store.useDatabase(g.database, work, done)
+	g.store.UseDatabase(g.database, work, done)
 }
 
 func (g *Group) processReady() {
@@ -195,7 +198,7 @@ func (g *Group) processReady() {
 		g.isBuildingReady = true
 		ready := g.raft.Ready()
 		g.isBuildingReady = false
-		if g.store.checkDatabase(g.database, nil) != nil {
+		if g.store.CheckDatabase(g.database, nil) != nil {
 			return // See raftStorage.Entries.
 		}
 		previous := g.hardState
@@ -206,7 +209,7 @@ func (g *Group) processReady() {
 			g.leader, g.isRaftLeader = domain.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
 		}
 		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
-			g.set.catchUpWindows.recordCommit(getDataSize(ready.CommittedEntries))
+			g.set.catchUpWindows.recordCommit(raftstore.GetDataSize(ready.CommittedEntries))
 		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {
@@ -251,24 +254,24 @@ func (g *Group) updateLeadership() {
 }
 
 // IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
-func (g *Group) IsDisputed() bool { return g.store.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }
+func (g *Group) IsDisputed() bool { return g.store.Alarms.IsActive(g.Shard, cluster.AlarmNoMajority) }
 
 // ReportGarbage tells the group that an applied entry has deleted data from its database.
 func (g *Group) ReportGarbage() { g.reclaimer.ReportGarbage() }
 
 // RequestComparison makes a leader compare the state of all members, unless it is doing so.
-func (g *Group) RequestComparison() { g.comparer.requestComparison() }
+func (g *Group) RequestComparison() { g.comparer.RequestComparison() }
 
 // NewRecordRepairer may only be called while the machine is opened; see integrity.NewRecordRepairer.
-func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *RecordRepairer {
-	return NewRecordRepairer(g.loop, g.store, g, verifyRecord)
+func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *integrity.RecordRepairer {
+	return integrity.NewRecordRepairer(g.loop, g.store, g, verifyRecord)
 }
 
-// isApplying reports whether a batch of entries is being applied in the background.
-func (g *Group) isApplying() bool { return g.applier.isApplying }
+// IsApplying reports whether a batch of entries is being applied in the background.
+func (g *Group) IsApplying() bool { return g.applier.isApplying }
 
-// areAllVotersActive reports whether the replica has recently heard from each voter.
-func (g *Group) areAllVotersActive() bool { return g.peers.areAllVotersActive() }
+// AreAllVotersActive reports whether the replica has recently heard from each voter.
+func (g *Group) AreAllVotersActive() bool { return g.peers.areAllVotersActive() }
 
 // IsStopped reports whether the replica has ended all participation in its group.
 func (g *Group) IsStopped() bool { return g.isStopped }
@@ -280,7 +283,7 @@ func (g *Group) startReplay() { g.scheduleReady() }
 // RequiredLogs keeps a majority of them from electing a leader.
 func (g *Group) DescribeLog() wire.ReplicaLog {
 	if !g.hasRequiredLog() || g.isSuspectWithRequiredLog() {
-		return g.store.describeLog(g.ID, nil)
+		return g.store.DescribeLog(g.ID, nil)
 	}
-	return g.store.describeLog(g.ID, g.applied.Voters)
+	return g.store.DescribeLog(g.ID, g.applied.Voters)
 }

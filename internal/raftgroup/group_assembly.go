@@ -2,18 +2,20 @@ package raftgroup
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
 // assembleGroup connects the parts of a Group, and starts nothing.
-func assembleGroup(s *groupSet, opened *database) *Group {
-	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, set: s, store: s.store, loop: s.loop}
+func assembleGroup(s *groupSet, opened *raftstore.Database) *Group {
+	g := &Group{raftCore: raftCore{Shard: opened.Record.Shard, ID: opened.Record.ID, applied: opened.Flushed}, set: s, store: s.store, loop: s.loop}
 	loop, core, peers, store := s.loop, &g.raftCore, &g.peers, s.store
 	g.scheduleReady = loop.NewTrigger(g.processReady)
-	g.sender, g.comparer = newSnapshotSender(loop, store, g, s.options.SnapshotChunkBytes), s.scrubber.newComparer(g)
+	g.sender, g.comparer = snapshot.NewSender(loop, store, g, s.options.SnapshotChunkBytes), s.scrubber.NewComparer(g)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
 		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: s.owner,
-		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
+		offerSnapshot: g.sender.OfferSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 		shouldWithholdEntries: g.shouldWithholdEntries, resolveSplitVote: g.elector.resolveSplitVote,
 	}
 	g.voteGate = voteGate{
@@ -22,11 +24,11 @@ func assembleGroup(s *groupSet, opened *database) *Group {
 	}
 	g.commitGate = commitGate{loop: loop, core: core, attester: s.witness.Attester}
 	g.appender = logAppender{
-		loop: loop, core: core, log: s.store.getLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
+		loop: loop, core: core, log: s.store.GetLog(), store: store, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
 		extendCampaign: g.elector.extendCampaign,
 	}
 	g.applier = entryApplier{
-		loop: loop, core: core, log: s.store.getLog(), store: store, budget: s.applyBudget, group: g,
+		loop: loop, core: core, log: s.store.GetLog(), store: store, budget: s.applyBudget, group: g,
 		readEntries: raftStorage{g}.readEntries, comparer: g.comparer,
 		retryApply: func() {
 			g.applier.isWaitingForBudget = false
@@ -34,9 +36,9 @@ func assembleGroup(s *groupSet, opened *database) *Group {
 		},
 	}
 	g.truncator = logTruncator{
-		loop: loop, core: core, peers: peers, log: s.store.getLog(), store: store,
+		loop: loop, core: core, peers: peers, log: s.store.GetLog(), store: store,
 		sender:   g.sender,
-		retained: store.newRetainedLog(opened.record),
+		retained: store.NewRetainedLog(opened.Record),
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: s.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
@@ -52,7 +54,7 @@ func assembleGroup(s *groupSet, opened *database) *Group {
 	g.receiver = snapshotReceiver{
 		loop: loop, core: core, store: store, fetcher: s.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}
-	g.reclaimer = store.newReclaimer()
-	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: s.store.getLog(), store: store, wakeLifecycle: s.owner.wakeLifecycle}
+	g.reclaimer = store.NewReclaimer()
+	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: s.store.GetLog(), store: store, wakeLifecycle: s.owner.wakeLifecycle}
 	return g
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -54,16 +57,16 @@ type setOptions struct {
 // groupSet holds the running replicas of a node and the limits that they share, and routes messages to them.
 type groupSet struct {
 	loop    *eventloop.Loop
-	store   *diskStore
+	store   *raftstore.Store
 	options setOptions
 	owner   groupOwner
 	witness *witness.Service
 
-	fetcher        *snapshotFetcher
-	rebuilder      *rebuilder
-	scrubber       *scrubber
+	fetcher        *snapshot.Fetcher
+	rebuilder      *integrity.Rebuilder
+	scrubber       *integrity.Scrubber
 	relocator      relocator
-	applyBudget    *applyBudget
+	applyBudget    *raftstore.ApplyBudget
 	catchUpWindows catchUpWindows
 
 	// groups is sorted by shard. Each change replaces the slice.
@@ -72,14 +75,14 @@ type groupSet struct {
 }
 
 // newGroupSet returns an empty set, which receives no message before registerHandlers.
-func newGroupSet(loop *eventloop.Loop, store *diskStore, options setOptions) *groupSet {
+func newGroupSet(loop *eventloop.Loop, store *raftstore.Store, options setOptions) *groupSet {
 	s := &groupSet{
 		loop: loop, store: store, options: options, owner: options.Owner, witness: options.Witness,
-		fetcher: newSnapshotFetcher(loop, store, options.SnapshotBytesPerSecond), applyBudget: newApplyBudget(&loop.Tuning.Replication),
+		fetcher: snapshot.NewFetcher(loop, store, options.SnapshotBytesPerSecond), applyBudget: raftstore.NewApplyBudget(&loop.Tuning.Replication),
 		catchUpWindows: catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}},
 	}
-	s.rebuilder = newRebuilder(loop, store, s.fetcher, integrityAdapter{s})
-	s.scrubber = newScrubber(loop, store, integrityAdapter{s}, options.ScrubInterval)
+	s.rebuilder = integrity.NewRebuilder(loop, store, s.fetcher, integrityAdapter{s})
+	s.scrubber = integrity.NewScrubber(loop, store, integrityAdapter{s}, options.ScrubInterval)
 	s.relocator.set = s
 	return s
 }
@@ -98,13 +101,13 @@ func (s *groupSet) registerHandlers() {
 // tickGroups must run every tickInterval.
 func (s *groupSet) tickGroups() {
 	for _, group := range s.listActiveGroups() {
-		group.tick()
+		group.handleTick()
 	}
 }
 
 // runMaintenance truncates the logs and compacts the databases. It requires a verified disk.
 func (s *groupSet) runMaintenance() {
-	s.fetcher.expireShortages()
+	s.fetcher.ExpireShortages()
 	for _, group := range s.groups {
 		group.appender.storeCommitIndex()
 		if group.isStopped || group.receiver.isInstalling {
@@ -113,16 +116,16 @@ func (s *groupSet) runMaintenance() {
 		if !s.relocator.isActive {
 			group.truncator.truncateLog()
 		}
-		group.reclaimer.reclaimSpace(group.database, group.applier.applyTime)
+		group.reclaimer.ReclaimSpace(group.database, group.applier.applyTime)
 	}
 	s.relocator.relocateEntries()
 }
 
 // getRebuilder returns the rebuilder of the set's damaged replicas.
-func (s *groupSet) getRebuilder() *rebuilder { return s.rebuilder }
+func (s *groupSet) getRebuilder() *integrity.Rebuilder { return s.rebuilder }
 
 // getScrubber returns the scrubber of the set's replicas.
-func (s *groupSet) getScrubber() *scrubber { return s.scrubber }
+func (s *groupSet) getScrubber() *integrity.Scrubber { return s.scrubber }
 
 // findOpenGroup is FindGroup, also while the disk is unverified.
 func (s *groupSet) findOpenGroup(shard domain.ShardID) *Group {
@@ -173,8 +176,8 @@ func (s *groupSet) Drain(done func()) {
 }
 
 // stopReplica ends the group or the rebuild of shard.
-func (s *groupSet) stopReplica(shard domain.ShardID, policy retention) {
-	s.rebuilder.cancelRebuild(shard)
+func (s *groupSet) stopReplica(shard domain.ShardID, policy raftstore.Retention) {
+	s.rebuilder.CancelRebuild(shard)
 	if index, found := s.findGroupIndex(shard); found {
 		group := s.groups[index]
 		s.groups = slices.Delete(slices.Clone(s.groups), index, index+1)
@@ -184,27 +187,27 @@ func (s *groupSet) stopReplica(shard domain.ShardID, policy retention) {
 
 // stopReplicaForDeletion is stopReplica, but first waits until a diverged database is safe from the deletion.
 func (s *groupSet) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
-	for s.stopDamagedGroups(); s.rebuilder.getState(shard) == RebuildPreserving; {
+	for s.stopDamagedGroups(); s.rebuilder.GetState(shard) == integrity.RebuildPreserving; {
 		task.Sleep(time.Millisecond)
 	}
-	s.stopReplica(shard, retention{})
+	s.stopReplica(shard, raftstore.Retention{})
 }
 
-func (s *groupSet) addGroup(opened *database) error {
+func (s *groupSet) AddGroup(opened *raftstore.Database) error {
 	group, err := newGroup(s, opened)
 	if err != nil {
-		s.store.retireDatabase(opened, retention{})
-		if !isDamage(err) {
-			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
+		s.store.RetireDatabase(opened, raftstore.Retention{})
+		if !raftstore.IsDamage(err) {
+			return fmt.Errorf("open replica of shard %d: %w", opened.Record.Shard, err)
 		}
-		s.rebuilder.startRebuild(opened.record, err)
+		s.rebuilder.StartRebuild(opened.Record, err)
 		return nil
 	}
 	index, _ := s.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
 	s.groups = slices.Insert(slices.Clone(s.groups), index, group)
 	if s.owner.isDiskVerified() {
-		group.start()
+		group.startElections()
 	}
 	s.owner.stopReplacedReplicas()
 	return nil
@@ -213,10 +216,10 @@ func (s *groupSet) addGroup(opened *database) error {
 // stopDamagedGroups replaces each group whose database has failed with a rebuild.
 func (s *groupSet) stopDamagedGroups() {
 	for _, group := range s.groups {
-		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
+		if cause := group.database.GetDamage(); cause != nil && !group.isStopped {
 			// A diverged database is kept, and must then be complete without the log.
-			s.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
-			s.rebuilder.startRebuild(group.database.record, cause)
+			s.stopReplica(group.Shard, raftstore.Retention{ShouldFlush: errors.Is(cause, integrity.ErrDiverged)})
+			s.rebuilder.StartRebuild(group.database.Record, cause)
 		}
 	}
 }
@@ -242,13 +245,13 @@ func (s *groupSet) flushBeforeStop(task *eventloop.Task) {
 
 // GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
 func (s *groupSet) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
-	currentAge = s.store.getWriteAge()
+	currentAge = s.store.GetWriteAge()
 	for _, group := range s.groups {
 		if group.applier.isStalled() {
 			currentAge = max(currentAge, s.loop.GetTime()-group.applier.applyTime)
 		}
 	}
-	return s.store.getWriteDurations(), currentAge
+	return s.store.GetWriteDurations(), currentAge
 }
 
 // FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with

@@ -13,13 +13,13 @@ import (
 
 // canStoreEntries is false for a peer that is silent or needs a snapshot. Its free space is then unknown or of no use.
 func (g *Group) canStoreEntries(id domain.ReplicaID) bool {
-	return id == g.ID || (g.peers.isPeerActive(id) && !g.sender.getProgress(id).IsNeeded)
+	return id == g.ID || (g.peers.isPeerActive(id) && !g.sender.GetProgress(id).IsNeeded)
 }
 
 // hasSpace reports whether the replica can store entries, and is known to have at least floor free.
 func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
 	if id == g.ID {
-		return !g.store.space.getUsage().IsBelow(floor)
+		return !g.store.Space.GetUsage().IsBelow(floor)
 	}
 	known := g.peers.getPeer(id)
 	return g.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
@@ -27,17 +27,17 @@ func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
 
 // IsNearFull reports whether the leader must refuse growth: a commit needs a voter that is near full, or its own disk has no room for the log.
 func (g *Group) IsNearFull() bool {
-	if g.store.space.getUsage().IsBelow(diskspace.FloorAppend) {
+	if g.store.Space.GetUsage().IsBelow(diskspace.FloorAppend) {
 		return true
 	}
-	hasNearFullVoter := g.store.space.getUsage().IsNearFull() ||
+	hasNearFullVoter := g.store.Space.GetUsage().IsNearFull() ||
 		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return g.peers.getPeer(id).isNearFull && g.peers.isPeerActive(id) })
-	return hasNearFullVoter && !g.applied.hasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.FloorGrowth) })
+	return hasNearFullVoter && !g.applied.HasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.FloorGrowth) })
 }
 
 // GetFullestDisk returns the usage with the least free space among the voters that receive the leader's entries.
 func (g *Group) GetFullestDisk() diskspace.Usage {
-	fullest := g.store.space.getUsage()
+	fullest := g.store.Space.GetUsage()
 	for _, id := range g.applied.Voters {
 		usage := g.peers.getPeer(id).usage
 		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.canStoreEntries(id) && !g.peers.getPeer(id).areEntriesWithheld {
@@ -56,8 +56,8 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 	known := g.peers.getPeer(id)
 	known.areEntriesWithheld = false
 	if known.usage.IsNearFloorAppend() && g.Shard != domain.CatalogShard {
-		hasQuorum := g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
-		isTooLarge := previousIndex < g.applied.Index && g.store.getLog().FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
+		hasQuorum := g.applied.HasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
+		isTooLarge := previousIndex < g.applied.Index && g.store.GetLog().FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
 		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.FloorAppend) && (hasQuorum || isTooLarge)
 	}
 	return known.areEntriesWithheld
@@ -67,15 +67,15 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 // since then, and by those that its database lacks.
 func (g *Group) admitEntries(message *raftMessage) bool {
 	const unappliedDivisor = 8
-	if usage := g.store.space.getUsage(); usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
-		g.store.getLog().FindSuffix(g.ID, usage.FreeBytes/int64(unappliedDivisor*len(g.set.groups))) > g.applied.Index+1 {
+	if usage := g.store.Space.GetUsage(); usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
+		g.store.GetLog().FindSuffix(g.ID, usage.FreeBytes/int64(unappliedDivisor*len(g.set.groups))) > g.applied.Index+1 {
 		return false
 	}
 	var byteCount int64
 	for _, entry := range message.Entries {
 		byteCount += int64(len(entry.Data))
 	}
-	return g.store.space.tryAddUnmeasuredBytes(byteCount)
+	return g.store.Space.TryAddUnmeasuredBytes(byteCount)
 }
 
 // refuseEntries removes the entries of message, and reports whether the rest may be answered. Each answer makes the
@@ -93,7 +93,7 @@ func (g *Group) refuseEntries(message *raftMessage) bool {
 
 // transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.
 func (g *Group) transferIfOutOfSpace() {
-	if !g.isLeader || !g.store.space.getUsage().IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
+	if !g.isLeader || !g.store.Space.GetUsage().IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
 		return
 	}
 	for _, id := range g.applied.Voters {

@@ -41,7 +41,7 @@ func TestCommittedEntrySurvivesPowerLossOfAllNodes(t *testing.T) {
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
 	}
 	successor, _ := c.waitForLeader(followers)
-	entries, err := successor.host.store.getLog().GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
+	entries, err := successor.host.store.GetLog().GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }
@@ -62,7 +62,7 @@ func TestOlderReconfigurationIsIgnored(t *testing.T) {
 	require.False(t, reconfigure(5, remaining...), "barrier")
 	require.True(t, reconfigure(5, remaining...))
 	require.False(t, reconfigure(4, c.founders...))
-	require.ElementsMatch(t, remaining, group.getAppliedState().listMembers())
+	require.ElementsMatch(t, remaining, group.GetAppliedState().ListMembers())
 }
 
 // The writes during each snapshot exceed the log that is kept for a follower that merely lags.
@@ -82,8 +82,8 @@ func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
 	lastIndex := writeFor(20 * time.Second)
 	group := followers[0].getGroup()
 	require.Equal(t, lastIndex, group.GetAppliedIndex())
-	require.EqualValues(t, 1, group.getDatabase().record.Generation, "number of snapshots")
-	base, _ := leader.host.store.getLog().GetBounds(leader.getGroup().ID)
+	require.EqualValues(t, 1, group.GetDatabase().Record.Generation, "number of snapshots")
+	base, _ := leader.host.store.GetLog().GetBounds(leader.getGroup().ID)
 	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
 }
 
@@ -139,7 +139,7 @@ func TestProposeDoesNotRetainData(t *testing.T) {
 	index := c.proposeEntry(leader, data)
 	clear(data)
 	c.waitUntilApplied(leader, index)
-	entries, err := leader.host.store.getLog().GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
+	entries, err := leader.host.store.GetLog().GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -31,18 +32,18 @@ const unstoredEntryPrefix = "unstored"
 // testMachine stores each other entry under its index, and fails for the entry "fail".
 type testMachine struct{}
 
-func (testMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+func (testMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	if string(entry.Data) == "fail" {
-		return nil, fmt.Errorf("%w: entry %d", ErrUnsupportedData, entry.Index)
+		return nil, fmt.Errorf("%w: entry %d", raftstore.ErrUnsupportedData, entry.Index)
 	}
 	if !bytes.HasPrefix(entry.Data, []byte(unstoredEntryPrefix)) {
 		batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data)
 	}
 	return nil, batch.Commit()
 }
-func (testMachine) OnApplied(Entry, any) {}
-func (testMachine) OnLeadership(bool)    {}
-func (testMachine) Close()               {}
+func (testMachine) OnApplied(raftstore.Entry, any) {}
+func (testMachine) OnLeadership(bool)              {}
+func (testMachine) Close()                         {}
 
 // emptyDisk reports 100 GiB of free space.
 type emptyDisk struct{ vfs.FS }
@@ -109,7 +110,7 @@ func (n *testNode) forgetOtherDisks() {
 func (n *testNode) copyDisk() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (n *testNode) hasQuarantine() bool {
-	_, err := n.disk.Stat(testDirectory + "/" + quarantinePrefix + "1")
+	_, err := n.disk.Stat(testDirectory + "/" + raftstore.QuarantinePrefix + "1")
 	return err == nil
 }
 
@@ -131,8 +132,8 @@ func (c *testCluster) close() {
 	c.Close()
 	for _, host := range c.hosts {
 		for _, group := range host.ListGroups() {
-			if !group.getDatabase().isRetired() {
-				_ = group.getDatabase().db.Close() // It reports the views that were open at the crash.
+			if !group.GetDatabase().IsRetired() {
+				_ = group.GetDatabase().DB.Close() // It reports the views that were open at the crash.
 			}
 		}
 	}
@@ -141,7 +142,7 @@ func (c *testCluster) close() {
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
 	options.NewMachine = func(group *Group, _ *engine.DB, _ []byte) (Machine, error) {
-		return flushWaitingMachine{buffers: group.store.buffers}, nil
+		return flushWaitingMachine{buffers: group.store.GetWriteBuffers()}, nil
 	}
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }

@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -34,7 +35,7 @@ type Options struct {
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
 	NewMachine func(group *Group, db *engine.DB, seed []byte) (Machine, error)
 	// OpenDetachedMachine is NewMachine for a recovery. It runs in the background.
-	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (DetachedMachine, error)
+	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (raftstore.DetachedMachine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard domain.ShardID) *engine.Options
 	// WriteBuffers limits the unflushed changes of all databases. Nil selects 64 MiB.
@@ -72,11 +73,11 @@ type Options struct {
 type Host struct {
 	loop    *eventloop.Loop
 	options Options
-	store   *diskStore
+	store   *raftstore.Store
 	groups  *groupSet
 
 	witness   *witness.Service
-	suspicion suspicion
+	suspicion rollbackState
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -100,26 +101,26 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	h := assembleHost(loop, options)
-	if err := h.store.space.getAccount().ReleaseBallast(); err != nil {
+	if err := h.store.Space.GetAccount().ReleaseBallast(); err != nil {
 		loop.Logger.Warn("cannot delete the ballast file", "error", err)
 	}
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}
-	h.store.space.startAccounting()
+	h.store.Space.StartAccounting()
 	if err := h.startWitness(); err != nil {
-		return nil, errors.Join(err, h.store.getLog().Close())
+		return nil, errors.Join(err, h.store.GetLog().Close())
 	}
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
 	eventloop.Handle(loop, h.reconciler.handleDrainQuery)
 	h.groups.registerHandlers()
 	loop.RunEvery(tickInterval, func() {
-		if err := h.store.takeBackgroundError(); err != nil {
+		if err := h.store.TakeBackgroundError(); err != nil {
 			h.reportError(err)
 		}
 		h.groups.stopDamagedGroups()
 		if h.isVerified {
-			h.store.space.startMeasurement()
+			h.store.Space.StartMeasurement()
 		}
 		h.groups.tickGroups()
 	})
@@ -133,7 +134,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h := &Host{loop: loop, options: options}
 	h.witness = witness.NewService(loop, witnessHost{h}, witnessHost{h}, options.AcceptedCopyID)
-	h.store = newStore(loop, storeOptions{
+	h.store = raftstore.NewStore(loop, raftstore.Options{
 		FS: options.FS, Directory: options.Directory, WAL: options.WAL, MaxLogBytes: options.MaxLogBytes, WriteBuffers: options.WriteBuffers,
 		NewPebbleOptions: options.NewPebbleOptions, OpenDetachedMachine: options.OpenDetachedMachine, GetFileIdentity: options.GetFileIdentity,
 	}, h.witness.GetOwnLSN(), hostCallbacks{h})
@@ -142,7 +143,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		GetCoordinatorLatency: options.GetCoordinatorLatency, ScrubInterval: options.ScrubInterval,
 		SnapshotBytesPerSecond: options.SnapshotBytesPerSecond, SnapshotChunkBytes: options.SnapshotChunkBytes,
 	})
-	h.quarantines = quarantineList{node: loop.ID, files: h.store.files, host: h}
+	h.quarantines = quarantineList{node: loop.ID, files: h.store.Files, host: h}
 	h.forkArchiver = forkArchiver{loop: loop, store: h.store, groups: h.groups}
 	h.reconciler = reconciler{
 		loop: loop, store: h.store, groups: h.groups, forkArchiver: &h.forkArchiver,
@@ -157,10 +158,10 @@ type hostCallbacks struct{ host *Host }
 func (o hostCallbacks) isDiskVerified() bool   { return o.host.isVerified }
 func (o hostCallbacks) hasDiskFailed() bool    { return o.host.diskFailure != nil }
 func (o hostCallbacks) reportDamage(err error) { o.host.reportDamage(err) }
-func (o hostCallbacks) reportError(err error)  { o.host.reportError(err) }
+func (o hostCallbacks) ReportError(err error)  { o.host.reportError(err) }
 func (o hostCallbacks) wakeLifecycle()         { o.host.wakeLifecycle() }
 func (o hostCallbacks) stopReplacedReplicas()  { o.host.reconciler.stopReplacedReplicas() }
-func (o hostCallbacks) stopDamagedGroups()     { o.host.groups.stopDamagedGroups() }
+func (o hostCallbacks) StopDamagedGroups()     { o.host.groups.stopDamagedGroups() }
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {
@@ -192,19 +193,19 @@ func (h *Host) setVerified(isVerified bool) {
 }
 
 // GetValue returns a node-level record, or nil. Records are lost with the disk.
-func (h *Host) GetValue(key string) []byte { return h.store.getLog().GetValue(key) }
+func (h *Host) GetValue(key string) []byte { return h.store.GetLog().GetValue(key) }
 
 // SetValue stores a small node-level record and calls done, if not nil, once it is durable.
 func (h *Host) SetValue(key string, value []byte, done func()) {
-	h.store.addValue(key, value)
-	h.store.addCallback(done)
+	h.store.AddValue(key, value)
+	h.store.AddCallback(done)
 }
 
 // reportError handles a storage error. Only a loss in the shared log makes the host replace the disk. Any
 // other error halts the node and leaves its files in place: a full disk may recover, and a defect
 // or an unknown format would fail on every replica alike.
 func (h *Host) reportError(err error) {
-	if errors.Is(err, errLogRolledBack) {
+	if errors.Is(err, raftstore.ErrLogRolledBack) {
 		h.reportDamage(err)
 	} else {
 		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))
@@ -214,7 +215,7 @@ func (h *Host) reportError(err error) {
 func (h *Host) reportDamage(err error) {
 	if h.diskFailure == nil {
 		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
-		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
+		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
 		h.diskFailure = err
 		h.setVerified(false)
 		h.wakeLifecycle()
@@ -228,16 +229,16 @@ func (h *Host) Close(done func()) {
 }
 
 // GetDiskUsage returns the last measurement of the node's disk.
-func (h *Host) GetDiskUsage() diskspace.Usage { return h.store.space.getUsage() }
+func (h *Host) GetDiskUsage() diskspace.Usage { return h.store.Space.GetUsage() }
 
 // IsNearFull is that of diskspace.Usage.
-func (h *Host) IsNearFull() bool { return h.store.space.getUsage().IsNearFull() }
+func (h *Host) IsNearFull() bool { return h.store.Space.GetUsage().IsNearFull() }
 
 // IsLowOnSpace is that of diskspace.Usage.
-func (h *Host) IsLowOnSpace() bool { return h.store.space.getUsage().IsLowOnSpace() }
+func (h *Host) IsLowOnSpace() bool { return h.store.Space.GetUsage().IsLowOnSpace() }
 
 // ListAlarms returns the node's active and recently resolved alarms, oldest first.
-func (h *Host) ListAlarms() []cluster.Alarm { return h.store.alarms.ListAlarms() }
+func (h *Host) ListAlarms() []cluster.Alarm { return h.store.Alarms.ListAlarms() }
 
 // FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
 func (h *Host) FindGroup(shard domain.ShardID) *Group { return h.groups.FindGroup(shard) }

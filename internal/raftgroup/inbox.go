@@ -8,6 +8,9 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
 func (s *groupSet) registerPeerHandlers() {
@@ -19,30 +22,30 @@ func (s *groupSet) registerPeerHandlers() {
 			s.loop.Logger.Error("entries were altered on their way from the leader; it will send them again", "shard", message.Shard, "peer", message.From.GetNode())
 			return
 		}
-		if group := s.acceptPeerMessage(&message.peerHeader); group == nil {
+		if group := s.acceptPeerMessage(&message.PeerHeader); group == nil {
 			s.offerRebuildSource(message)
 		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) && group.checkRequiredLog(message) {
 			group.receiveRaftMessage(message)
 		}
 	})
 	eventloop.Handle(s.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := s.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
+		if group := s.acceptPeerMessage(&message.PeerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
-	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *chunkRequest) {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *snapshot.ChunkRequest) {
 		if request.To == 0 {
 			s.handlePositionQuery(caller, request)
-		} else if group := s.acceptPeerMessage(&request.peerHeader); group != nil {
-			group.sender.serveChunk(caller, request)
+		} else if group := s.acceptPeerMessage(&request.PeerHeader); group != nil {
+			group.sender.ServeChunk(caller, request)
 		} else {
-			s.loop.Reply(caller, &chunkReply{IsRefused: true})
+			s.loop.Reply(caller, &snapshot.ChunkReply{IsRefused: true})
 		}
 	})
 }
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
-func (s *groupSet) findRecipient(header *peerHeader) *Group {
+func (s *groupSet) findRecipient(header *raftstore.PeerHeader) *Group {
 	if !s.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
 		return nil
 	}
@@ -54,7 +57,7 @@ func (s *groupSet) findRecipient(header *peerHeader) *Group {
 }
 
 // acceptPeerMessage is findRecipient, and records the contact.
-func (s *groupSet) acceptPeerMessage(header *peerHeader) *Group {
+func (s *groupSet) acceptPeerMessage(header *raftstore.PeerHeader) *Group {
 	group := s.findRecipient(header)
 	if group != nil {
 		sender := group.peers.getPeer(header.From)
@@ -72,7 +75,7 @@ func (g *Group) learnCommitIndex(message *raftMessage) {
 	if !isNeeded || g.leader != 0 || message.Commit <= g.hardState.GetCommit() {
 		return
 	}
-	if term, err := g.store.getLog().GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
+	if term, err := g.store.GetLog().GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
 		g.step(&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(uint64(g.ID)), Term: new(g.GetTerm()), Index: new(message.Commit), LogTerm: &term, Commit: new(message.Commit),
 		})
@@ -87,7 +90,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
-		if _, lastIndex := g.store.getLog().GetBounds(g.ID); message.Commit > lastIndex {
+		if _, lastIndex := g.store.GetLog().GetBounds(g.ID); message.Commit > lastIndex {
 			g.set.owner.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
 			return
 		}
@@ -97,7 +100,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 		g.elector.recordLeaderMessage(message.Term)
-		if g.store.getUnwrittenBytes() >= g.loop.Tuning.Replication.UnwrittenBytes {
+		if g.store.GetUnwrittenBytes() >= g.loop.Tuning.Replication.UnwrittenBytes {
 			message.Entries = nil // The next append is rejected, and the leader sends them again.
 		} else if g.Shard != domain.CatalogShard && !g.admitEntries(message) && !g.refuseEntries(message) {
 			return
@@ -111,11 +114,11 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgAppResp:
 		if !message.Reject {
-			g.sender.recordAcceptedAppend(message.From)
+			g.sender.RecordAcceptedAppend(message.From)
 		}
 		g.set.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
-			g.store.requestWrite() // See scheduleAppend.
+			g.store.RequestWrite() // See scheduleAppend.
 		}
 	case raftpb.MsgHeartbeatResp:
 		g.latencies.recordReport(g.peers.getPeer(message.From), time.Duration(message.RejectHint))
@@ -134,7 +137,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 }
 
 func (g *Group) handleDisconnect(node domain.NodeID) {
-	for _, member := range g.applied.listMembers() {
+	for _, member := range g.applied.ListMembers() {
 		if member.GetNode() != node || member == g.ID {
 			continue
 		}
@@ -147,23 +150,23 @@ func (g *Group) handleDisconnect(node domain.NodeID) {
 	}
 }
 
-func (s *groupSet) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
-	reply := &checksumReply{}
-	if g := s.acceptPeerMessage(&request.peerHeader); g != nil {
-		g.comparer.handleRequest(request, reply)
+func (s *groupSet) handleChecksumRequest(caller eventloop.Caller, request *integrity.ChecksumRequest) {
+	reply := &integrity.ChecksumReply{}
+	if g := s.acceptPeerMessage(&request.PeerHeader); g != nil {
+		g.comparer.HandleRequest(request, reply)
 	}
 	s.loop.Reply(caller, reply)
 }
 
-func (s *groupSet) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
-	g := s.acceptPeerMessage(&request.peerHeader)
+func (s *groupSet) handleRecordRequest(caller eventloop.Caller, request *integrity.RecordRequest) {
+	g := s.acceptPeerMessage(&request.PeerHeader)
 	if !s.owner.isDiskVerified() {
 		return // The disk may hold the record.
 	} else if g == nil || len(request.Key) == 0 {
-		s.loop.Reply(caller, &recordReply{})
+		s.loop.Reply(caller, &integrity.RecordReply{})
 		return
 	}
-	serveRecord(s.loop, g.store, g, caller, request)
+	integrity.ServeRecord(s.loop, g.store, g, caller, request)
 }
 
 // offerRebuildSource passes on a message whose recipient does not run.
@@ -171,8 +174,8 @@ func (s *groupSet) offerRebuildSource(message *raftMessage) {
 	switch kind := raftpb.MessageType(message.Type); {
 	case !s.owner.isDiskVerified():
 	case kind == raftpb.MsgHeartbeat:
-		s.rebuilder.offerLeader(message.peerHeader)
+		s.rebuilder.OfferLeader(message.PeerHeader)
 	case kind == raftpb.MsgPreVote:
-		s.rebuilder.offerPeer(message.peerHeader, message.LogTerm)
+		s.rebuilder.OfferPeer(message.PeerHeader, message.LogTerm)
 	}
 }

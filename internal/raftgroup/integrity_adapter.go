@@ -4,24 +4,25 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // integrityAdapter presents a groupSet to its rebuilder and its scrubber.
 type integrityAdapter struct{ *groupSet }
 
-func (a integrityAdapter) wakeLifecycle() { a.owner.wakeLifecycle() }
+func (a integrityAdapter) WakeLifecycle() { a.owner.wakeLifecycle() }
 
-func (a integrityAdapter) hasRebuilds() bool { return a.rebuilder.hasRebuilds() }
+func (a integrityAdapter) HasRebuilds() bool { return a.rebuilder.HasRebuilds() }
 
-func (a integrityAdapter) listComparers() (comparers []*comparer) {
+func (a integrityAdapter) ListComparers() (comparers []*integrity.Comparer) {
 	for _, group := range a.groups {
 		comparers = append(comparers, group.comparer)
 	}
 	return comparers
 }
 
-func (a integrityAdapter) requireLogTerm(id domain.ReplicaID, term uint64) {
+func (a integrityAdapter) RequireLogTerm(id domain.ReplicaID, term uint64) {
 	guard := a.options.Guards.findGuard(id)
 	if guard == nil {
 		guard = a.options.Guards.suspectReplica(id)
@@ -32,7 +33,7 @@ func (a integrityAdapter) requireLogTerm(id domain.ReplicaID, term uint64) {
 	}
 }
 
-func (a integrityAdapter) acknowledgeCopy(shard domain.ShardID, leader domain.ReplicaID, position wal.Position) {
+func (a integrityAdapter) AcknowledgeCopy(shard domain.ShardID, leader domain.ReplicaID, position wal.Position) {
 	if group := a.FindGroup(shard); group != nil {
 		group.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(leader)), Term: &position.Term, Index: &position.Index})
 	}

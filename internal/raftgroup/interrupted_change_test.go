@@ -55,7 +55,7 @@ func (c *testCluster) storeInterruptedChange(kind raftpb.ConfChangeType, subject
 			update.HardState.Commit = new(last.Index + 1)
 		}
 		node.Crash()
-		require.NoError(c.t, node.host.store.getLog().Write(wal.Batch{Updates: []wal.Update{update}}))
+		require.NoError(c.t, node.host.store.GetLog().Write(wal.Batch{Updates: []wal.Update{update}}))
 	}
 }
 
@@ -124,7 +124,7 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 				}
 				group := leader.getGroup()
 				leader.Run(func() { group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas) })
-				return len(group.getAppliedState().Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.getAppliedState().Index
+				return len(group.GetAppliedState().Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.GetAppliedState().Index
 			}
 			c.waitUntil("the promotion is proposed", advanceChange)
 			index := random.IntN(len(c.nodes))
@@ -145,9 +145,9 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			}
 
 			newest := slices.MaxFunc(c.nodes, func(a, b *testNode) int {
-				return cmp.Compare(a.getGroup().getAppliedState().Index, b.getGroup().getAppliedState().Index)
+				return cmp.Compare(a.getGroup().GetAppliedState().Index, b.getGroup().GetAppliedState().Index)
 			})
-			running, copied, acknowledged := c.nodes, c.nodes, newest.getGroup().getAppliedState()
+			running, copied, acknowledged := c.nodes, c.nodes, newest.getGroup().GetAppliedState()
 			switch random.IntN(3) {
 			case 0:
 				running, copied = slices.Delete(slices.Clone(running), index, index+1), nil
@@ -157,12 +157,12 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			t.Log(len(running), "nodes run,", len(copied), "on copies")
 			c.restartInVersion(supportedVersions[seed%2], running, copied)
 			leader, _ = c.waitForLeader(running)
-			term, err := leader.host.store.getLog().GetTerm(leader.getGroup().ID, acknowledged.Index)
+			term, err := leader.host.store.GetLog().GetTerm(leader.getGroup().ID, acknowledged.Index)
 			require.NoError(t, err)
 			require.Equal(t, acknowledged.Term, term, "the leader lacks the acknowledged entry %d", acknowledged.Index)
 			c.waitUntil("no voter is suspect", func() bool {
 				return slices.ContainsFunc(running, func(node *testNode) bool {
-					return node.isLeader() && !slices.ContainsFunc(node.getGroup().getAppliedState().Voters, func(id domain.ReplicaID) bool {
+					return node.isLeader() && !slices.ContainsFunc(node.getGroup().GetAppliedState().Voters, func(id domain.ReplicaID) bool {
 						return c.nodes[id.GetNode()-1].host.suspicion.guards[id] != nil
 					})
 				})

@@ -57,7 +57,7 @@ func (c *latencyComparer) measureLatencies(diskStallAge time.Duration) {
 	getLatency := func(id domain.ReplicaID) time.Duration { return c.loop.GetPeer(id.GetNode()).Direct.GetLatency() }
 	c.quorumLatency = time.Hour
 	for _, voter := range c.core.applied.Voters {
-		if limit := getLatency(voter); limit < c.quorumLatency && c.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return getLatency(id) <= limit }) {
+		if limit := getLatency(voter); limit < c.quorumLatency && c.core.applied.HasQuorum(func(id domain.ReplicaID) bool { return getLatency(id) <= limit }) {
 			c.quorumLatency = limit
 		}
 	}
@@ -111,7 +111,7 @@ func (c *latencyComparer) transferIfDiskIsStalled(diskStallAge time.Duration) {
 		follower := c.peers.getPeer(id)
 		return c.peers.isPeerActive(id) && follower.healthyTerm == c.core.GetTerm() && c.loop.GetTime()-follower.healthyTime >= maxLeaderStallAge
 	}
-	if diskStallAge < maxLeaderStallAge || c.core.raft.BasicStatus().LeadTransferee != 0 || !c.core.applied.hasQuorum(isHealthyFollower) {
+	if diskStallAge < maxLeaderStallAge || c.core.raft.BasicStatus().LeadTransferee != 0 || !c.core.applied.HasQuorum(isHealthyFollower) {
 		return
 	}
 	for _, voter := range c.core.applied.Voters {

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -51,7 +52,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			h.reportError(err)
 		}
 		h.stopDisk(task)
-		err = h.store.getLog().Close()
+		err = h.store.GetLog().Close()
 		if h.onClosed != nil {
 			h.onClosed()
 			return
@@ -61,7 +62,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 		}
 		cause := h.diskFailure
 		if h.diskFailure, h.reconciler.bootstrap = nil, nil; err == nil {
-			_ = h.store.takeBackgroundError() // It belongs to the failed disk.
+			_ = h.store.TakeBackgroundError() // It belongs to the failed disk.
 			err = h.replaceDisk()
 		}
 		if err != nil {
@@ -72,7 +73,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			h.loop.Halt(cause)
 			return
 		}
-		h.store.resume()
+		h.store.ResumeWrites()
 	}
 }
 
@@ -81,46 +82,46 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		return err
 	}
 	h.loop.StartTask(h.forkArchiver.reportPreservedDatabases)
-	if description := h.store.getLog().GetValue(wal.LostTailKey); description != nil {
+	if description := h.store.GetLog().GetValue(wal.LostTailKey); description != nil {
 		h.loop.Logger.Error("the end of the log is damaged; its replicas vote only after they have caught up", "error", string(description))
-		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, string(description))
+		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, string(description))
 	}
 	var inUse []string
-	for _, record := range h.store.listReplicas() {
-		var opened *database
-		task.RunInBackground(func() { opened, err = h.store.openDatabase(record) })
-		if isDamage(err) {
-			h.groups.getRebuilder().startRebuild(record, err)
+	for _, record := range h.store.ListReplicas() {
+		var opened *raftstore.Database
+		task.RunInBackground(func() { opened, err = h.store.OpenDatabase(record) })
+		if raftstore.IsDamage(err) {
+			h.groups.getRebuilder().StartRebuild(record, err)
 		} else if err != nil {
 			return err
-		} else if err := h.groups.addGroup(opened); err != nil {
+		} else if err := h.groups.AddGroup(opened); err != nil {
 			return err
 		}
-		inUse = append(inUse, record.getDirectoryName())
+		inUse = append(inUse, record.GetDirectoryName())
 	}
 	h.checkDisk(task)
 	if h.isStopping() {
 		return nil
 	}
-	if task.RunInBackground(func() { err = h.store.removeUnusedDatabases(inUse) }); err != nil || h.isStopping() {
+	if task.RunInBackground(func() { err = h.store.RemoveUnusedDatabases(inUse) }); err != nil || h.isStopping() {
 		return err
 	}
 	h.setVerified(true)
 	h.loop.StartTask(h.fetchCatalogVersion)
-	h.groups.getScrubber().startPasses()
+	h.groups.getScrubber().StartPasses()
 	for _, group := range h.ListGroups() {
-		group.start()
+		group.startElections()
 	}
 	return nil
 }
 
 func (h *Host) stopDisk(task *eventloop.Task) {
 	h.isVerified = false
-	h.groups.getScrubber().stopPasses()
-	for _, record := range h.store.listReplicas() {
-		h.groups.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
+	h.groups.getScrubber().StopPasses()
+	for _, record := range h.store.ListReplicas() {
+		h.groups.stopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskFailure == nil})
 	}
-	for h.store.hasRetiringDatabases() || !h.store.suspendIfIdle() {
+	for h.store.HasRetiringDatabases() || !h.store.SuspendIfIdle() {
 		task.Sleep(time.Millisecond)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -15,12 +16,12 @@ type logAppender struct {
 	loop       *eventloop.Loop
 	core       *raftCore
 	log        *wal.Log
-	store      *diskStore
+	store      *raftstore.Store
 	outbox     *outbox
 	commitGate *commitGate
 	receiver   interface {
-		takeStagedDatabase() *database
-		installSnapshot(installed *database)
+		takeStagedDatabase() *raftstore.Database
+		installSnapshot(installed *raftstore.Database)
 	}
 	extendCampaign func(durableTerm uint64, startTime time.Duration)
 
@@ -32,7 +33,7 @@ type logAppender struct {
 // commit before a follower has answered anyway.
 func (a *logAppender) scheduleAppend(message *raftpb.Message, hasVoted bool) {
 	if a.core.isLeader && a.core.isRaftLeader && len(a.core.applied.Voters) > 1 {
-		a.store.allowDelay(func() { a.appendToLog(message, hasVoted) })
+		a.store.AllowDelay(func() { a.appendToLog(message, hasVoted) })
 	} else {
 		a.appendToLog(message, hasVoted)
 	}
@@ -41,11 +42,11 @@ func (a *logAppender) scheduleAppend(message *raftpb.Message, hasVoted bool) {
 // appendToLog writes a storage append and then releases its responses, in the order of the appends.
 func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 	update := wal.Update{Replica: a.core.ID, Entries: message.Entries, HardState: a.core.hardState}
-	var installed *database
+	var installed *raftstore.Database
 	if message.Snapshot != nil {
 		installed = a.receiver.takeStagedDatabase()
-		update.Reset = &wal.Position{Index: installed.flushed.Index, Term: installed.flushed.Term}
-		a.store.recordReplica(installed.record)
+		update.Reset = &wal.Position{Index: installed.Flushed.Index, Term: installed.Flushed.Term}
+		a.store.RecordReplica(installed.Record)
 	}
 	if hasVoted || installed != nil || len(message.Entries) > 0 {
 		if failpoint.IsEnabled("vote-before-fsync") {
@@ -55,7 +56,7 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 				}
 			}
 		}
-		a.store.addUpdate(update)
+		a.store.AddUpdate(update)
 	} else if a.unwrittenCount == 0 {
 		a.releaseResponses(message)
 		return
@@ -69,7 +70,7 @@ func (a *logAppender) appendToLog(message *raftpb.Message, hasVoted bool) {
 		}
 	}
 	term, startTime := a.core.GetTerm(), a.loop.GetTime()
-	a.store.addCallback(func() {
+	a.store.AddCallback(func() {
 		if a.unwrittenCount--; installed != nil {
 			a.receiver.installSnapshot(installed)
 		}
@@ -86,7 +87,7 @@ func (a *logAppender) releaseResponses(message *raftpb.Message) {
 		if a.core.isStopped {
 			return
 		} else if response.GetTo() == uint64(a.core.ID) {
-			a.commitGate.stepMessage(response, a.store.getDurableLSN())
+			a.commitGate.stepMessage(response, a.store.GetDurableLSN())
 		} else {
 			a.outbox.sendRaftMessage(response)
 		}
@@ -96,7 +97,7 @@ func (a *logAppender) releaseResponses(message *raftpb.Message) {
 // storeCommitIndex lets a replica that has become idle know after a power loss that its last entries are committed.
 func (a *logAppender) storeCommitIndex() {
 	if !a.core.isStopped && a.unwrittenCount == 0 && a.core.hardState.GetCommit() > a.log.GetHardState(a.core.ID).GetCommit() {
-		a.store.addUpdate(wal.Update{Replica: a.core.ID, HardState: a.core.hardState})
+		a.store.AddUpdate(wal.Update{Replica: a.core.ID, HardState: a.core.hardState})
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -23,13 +25,13 @@ type logTruncator struct {
 	core   *raftCore
 	peers  *peerSet
 	log    *wal.Log
-	store  *diskStore
-	sender *snapshotSender
+	store  *raftstore.Store
+	sender *snapshot.Sender
 
 	flushedIndex uint64
 	isFlushing   bool
 
-	retained *retainedLog
+	retained *raftstore.RetainedLog
 	// pacingBytes is the size of retained at which writes wait, or zero if they do not.
 	pacingBytes int64
 	// admissionTime is the last time at which an ordinary write did not have to wait.
@@ -38,7 +40,7 @@ type logTruncator struct {
 
 // truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
 func (t *logTruncator) truncateLog() {
-	index := t.log.GetRetentionIndex(t.core.ID, t.store.getMaxLogBytes())
+	index := t.log.GetRetentionIndex(t.core.ID, t.store.GetMaxLogBytes())
 	if index > t.flushedIndex && t.core.applied.Index > t.flushedIndex && !t.isFlushing {
 		t.flushThrough(min(index, t.core.applied.Index))
 	}
@@ -58,11 +60,11 @@ func (t *logTruncator) flushThrough(index uint64) {
 	d := t.core.database
 	var durableIndex uint64
 	t.isFlushing = true
-	t.store.useDatabase(d, func() (err error) {
-		if durableIndex, err = d.readDurableIndex(); err != nil || durableIndex >= index {
+	t.store.UseDatabase(d, func() (err error) {
+		if durableIndex, err = d.ReadDurableIndex(); err != nil || durableIndex >= index {
 			return err
 		}
-		return d.db.Flush()
+		return d.DB.Flush()
 	}, func(err error) {
 		t.isFlushing = false
 		if err == nil && t.core.database == d {
@@ -75,62 +77,62 @@ func (t *logTruncator) flushThrough(index uint64) {
 // defaultIndex is where the log would start if no follower lagged.
 func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
-	needed, keepBytes := matchIndex, t.store.getLaggingLogBytes()
-	if matchIndex >= max(t.sender.getProgress(id).Index, defaultIndex) {
-		t.sender.releaseLog(id)
+	needed, keepBytes := matchIndex, t.store.GetLaggingLogBytes()
+	if matchIndex >= max(t.sender.GetProgress(id).Index, defaultIndex) {
+		t.sender.ReleaseLog(id)
 		follower.hasExceededLogLimit = false
 	}
 	if t.isCatchingUp(id) {
 		// Without the entries written during its snapshot, the follower would need the next one at
 		// once, for as long as the load lasts.
-		needed, keepBytes = max(needed, t.sender.getProgress(id).Index), max(keepBytes, t.getSnapshotLogBytes(follower, t.log.GetSize()))
-		if baseIndex, lastIndex, isValid := t.retained.getBounds(); isValid && baseIndex <= needed {
+		needed, keepBytes = max(needed, t.sender.GetProgress(id).Index), max(keepBytes, t.getSnapshotLogBytes(follower, t.log.GetSize()))
+		if baseIndex, lastIndex, isValid := t.retained.GetBounds(); isValid && baseIndex <= needed {
 			needed = max(needed, lastIndex)
 		}
 		follower.hasExceededLogLimit = follower.hasExceededLogLimit || t.log.GetRetentionIndex(t.core.ID, keepBytes) > needed
 	} else {
-		needed = max(needed, t.sender.getTransferIndex(id))
+		needed = max(needed, t.sender.GetTransferIndex(id))
 	}
 	return max(needed, t.log.GetRetentionIndex(t.core.ID, keepBytes))
 }
 
 // isCatchingUp is true from the start of a follower's snapshot until it has caught up, unless it is silent.
 func (t *logTruncator) isCatchingUp(id domain.ReplicaID) bool {
-	return t.sender.getProgress(id).Index != 0 && t.loop.GetTime()-t.peers.getPeer(id).contactTime < transferTimeout
+	return t.sender.GetProgress(id).Index != 0 && t.loop.GetTime()-t.peers.getPeer(id).contactTime < snapshot.TransferTimeout
 }
 
 // updateRetainedLog serves the followers for which the shared log has once been too short.
 func (t *logTruncator) updateRetainedLog() {
-	baseIndex, size := uint64(math.MaxUint64), t.retained.getSize()
+	baseIndex, size := uint64(math.MaxUint64), t.retained.GetSize()
 	isStalled := t.shouldDelayWrites(false) && t.loop.GetTime()-t.admissionTime >= maxWriteDelay
 	t.pacingBytes = 0
 	t.core.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := domain.ReplicaID(raftID)
 		follower := t.peers.getPeer(id)
-		needed, maxBytes := max(progress.Match, t.sender.getProgress(id).Index), t.getSnapshotLogBytes(follower, size)
-		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(id) || needed < t.retained.getBaseIndex() || size > maxBytes {
+		needed, maxBytes := max(progress.Match, t.sender.GetProgress(id).Index), t.getSnapshotLogBytes(follower, size)
+		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(id) || needed < t.retained.GetBaseIndex() || size > maxBytes {
 			return
 		}
 		if isStalled {
 			t.loop.Logger.Warn("a follower is too slow for the write rate, and will need another snapshot", "shard", t.core.Shard, "node", id.GetNode())
-			t.sender.releaseLog(id)
+			t.sender.ReleaseLog(id)
 			return
 		}
 		baseIndex = min(baseIndex, needed)
-		if position := needed + uint64(t.sender.getProgress(id).AcknowledgedBytes); position != follower.catchUpPosition {
+		if position := needed + uint64(t.sender.GetProgress(id).AcknowledgedBytes); position != follower.catchUpPosition {
 			follower.catchUpPosition, follower.catchUpTime = position, t.loop.GetTime()
 		}
 		// The writes get their space evenly over the snapshot. A follower that makes no progress delays none.
-		if t.loop.GetTime()-follower.catchUpTime < transferTimeout {
+		if t.loop.GetTime()-follower.catchUpTime < snapshot.TransferTimeout {
 			const initialShare, finalShare = 0.25, 0.75
-			byteCount := int64(float64(maxBytes)*(initialShare+(finalShare-initialShare)*t.sender.getProgress(id).GetFraction())) + 1
+			byteCount := int64(float64(maxBytes)*(initialShare+(finalShare-initialShare)*t.sender.GetProgress(id).GetFraction())) + 1
 			t.pacingBytes = min(byteCount, cmp.Or(t.pacingBytes, byteCount))
 		}
 	})
 	if baseIndex == math.MaxUint64 {
-		t.retained.release()
+		t.retained.DeleteCopy()
 	} else {
-		t.retained.retainEntries(baseIndex, t.core.applied.Index, t.core.GetTerm())
+		t.retained.RetainEntries(baseIndex, t.core.applied.Index, t.core.GetTerm())
 	}
 }
 
@@ -144,7 +146,7 @@ func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 	if isUrgent {
 		maxBytes += maxBytes / 8
 	}
-	shouldDelay := maxBytes > 0 && t.retained.exceedsSize(maxBytes)
+	shouldDelay := maxBytes > 0 && t.retained.ExceedsSize(maxBytes)
 	if !shouldDelay && !isUrgent {
 		t.admissionTime = t.loop.GetTime()
 	}
@@ -154,9 +156,9 @@ func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 // getSnapshotLogBytes returns how large a log of usedBytes may become for the snapshot of follower: a quarter of the space that it could
 // have or, if that has not sufficed, almost all. It makes only a disk with little room low on space, which costs history.
 func (t *logTruncator) getSnapshotLogBytes(follower *peer, usedBytes int64) int64 {
-	usage := t.store.space.getUsage()
+	usage := t.store.Space.GetUsage()
 	if usage.TotalBytes == 0 {
-		return defaultLaggingLogBytes
+		return raftstore.DefaultLaggingLogBytes
 	}
 	availableBytes, floorBytes := usage.FreeBytes+usedBytes, usage.GetLowSpaceBytes()
 	if !follower.hasExceededLogLimit {

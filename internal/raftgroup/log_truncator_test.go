@@ -24,7 +24,7 @@ func writeBesideSlowFollower(t *testing.T) (longestDelay time.Duration, isLogDro
 			writeTime = c.GetTime()
 		}
 		longestDelay = max(longestDelay, c.GetTime()-writeTime)
-		isLogDropped = isLogDropped || leader.getGroup().truncator.retained.log == nil
+		isLogDropped = isLogDropped || !leader.getGroup().truncator.retained.HasCopy()
 	}
 	require.Less(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
 	return longestDelay, isLogDropped

@@ -69,7 +69,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	oldDisk, successor := copied.copyDisk(), c.addEmptyNode()
 	c.assignReplicas(successor)
 	c.allowLinksWithin(copied, stale, successor)
-	stale.getGroup().applier.pausedDatabase = stale.getGroup().getDatabase()
+	stale.getGroup().applier.pausedDatabase = stale.getGroup().GetDatabase()
 	for _, change := range []*raftpb.ConfChange{
 		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(domain.NewReplicaID(1, successor.id)))},
 		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(removed.getGroup().ID))},

@@ -23,7 +23,7 @@ func (h *Host) runMaintenance() {
 	}
 	h.maintenanceTime = now
 	canDetectStall := now-h.resumeTime > stallTimeout
-	if canDetectStall && h.store.getWriteAge() > stallTimeout {
+	if canDetectStall && h.store.GetWriteAge() > stallTimeout {
 		h.loop.Halt(fmt.Errorf("disk of %q stalled: a log write has taken over %v", h.options.Directory, stallTimeout))
 	}
 	if !h.isVerified {
@@ -41,13 +41,13 @@ func (h *Host) runMaintenance() {
 // repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
 // flushes the databases that depend on them.
 func (h *Host) repairLog() {
-	if damage := h.store.getLog().TakeDamage(); damage != nil {
+	if damage := h.store.GetLog().TakeDamage(); damage != nil {
 		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
-		h.store.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
+		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
 	}
-	if h.store.getLog().HasDamagedSegment() {
-		h.store.advanceSequence()
+	if h.store.GetLog().HasDamagedSegment() {
+		h.store.AdvanceSequence()
 	} else {
-		h.store.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+		h.store.Alarms.ResolveAlarms(0, cluster.AlarmDamagedLog)
 	}
 }

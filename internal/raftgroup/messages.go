@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
@@ -15,7 +16,7 @@ import (
 // index and the term of the sender's last applied entry; see Group.learnCommitIndex. In a MsgHeartbeatResp,
 // RejectHint is the sender's quorum latency in nanoseconds.
 type raftMessage struct {
-	peerHeader
+	raftstore.PeerHeader
 	Type       int32
 	LogTerm    uint64
 	Index      uint64
@@ -44,7 +45,7 @@ func (m *raftMessage) GetDeferral() wire.Deferral { return m.deferral }
 
 // Code implements codec.Coder.
 func (m *raftMessage) Code(c *codec.Codec) {
-	m.peerHeader.Code(c)
+	m.PeerHeader.Code(c)
 	codec.CodeInt(c, &m.Type)
 	codec.CodeInt(c, &m.LogTerm)
 	codec.CodeInt(c, &m.Index)
@@ -92,9 +93,9 @@ func (m *raftEntry) Code(c *codec.Codec) {
 	c.CodeBytes(&m.Data)
 }
 
-func newRaftMessage(header peerHeader, message *raftpb.Message) *raftMessage {
+func newRaftMessage(header raftstore.PeerHeader, message *raftpb.Message) *raftMessage {
 	result := &raftMessage{
-		peerHeader: header, Type: int32(message.GetType()), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
+		PeerHeader: header, Type: int32(message.GetType()), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
 		Commit: message.GetCommit(), Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
 	}
 	for _, entry := range message.Entries {
@@ -119,14 +120,14 @@ func (m *raftMessage) convertToProtobuf() *raftpb.Message {
 
 // confirmMessage asks a voter whether it has seen a term above Term, or answers that it has not.
 type confirmMessage struct {
-	peerHeader
+	raftstore.PeerHeader
 	Number  uint64
 	IsReply bool
 }
 
 // Code implements codec.Coder.
 func (m *confirmMessage) Code(c *codec.Codec) {
-	m.peerHeader.Code(c)
+	m.PeerHeader.Code(c)
 	codec.CodeInt(c, &m.Number)
 	c.CodeBool(&m.IsReply)
 }

@@ -7,33 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
-
-func TestApplyBudgetAdmitsSmallBatchesAndOthersInOrder(t *testing.T) {
-	budget := applyBudget{limits: &tuning.Replication{ApplyBytes: 100, SmallBatchBytes: 10}}
-	require.True(t, budget.tryAcquireBytes(500, nil))
-	var admitted []int
-	for number := range 2 {
-		require.False(t, budget.tryAcquireBytes(100, func() {
-			require.True(t, budget.tryAcquireBytes(100, nil))
-			admitted = append(admitted, number)
-		}))
-	}
-	require.True(t, budget.tryAcquireBytes(10, nil))
-	budget.releaseBytes(500)
-	require.Equal(t, []int{0}, admitted)
-	budget.releaseBytes(100)
-	require.Equal(t, []int{0, 1}, admitted)
-}
 
 func TestCatchUpWindowServesShardsInTurn(t *testing.T) {
 	window := catchUpWindow{messages: []catchUpMessage{{shard: 1, lastIndex: 7, byteCount: maxAppendBytes}}}
-	window.recordResponse(&raftMessage{peerHeader: peerHeader{Shard: 1}, Index: 6})
+	window.recordResponse(&raftMessage{PeerHeader: raftstore.PeerHeader{Shard: 1}, Index: 6})
 	require.False(t, window.admitMessage(2, maxAppendBytes, 0))
 	require.False(t, window.admitMessage(3, maxAppendBytes, 0))
-	window.recordResponse(&raftMessage{peerHeader: peerHeader{Shard: 1}, Index: 7})
+	window.recordResponse(&raftMessage{PeerHeader: raftstore.PeerHeader{Shard: 1}, Index: 7})
 	require.False(t, window.admitMessage(1, maxAppendBytes, 0))
 	require.True(t, window.admitMessage(2, maxAppendBytes, 0))
 	require.True(t, window.admitMessage(1, maxAppendBytes, 2*catchUpWaitTimeout), "shard 3 has stopped asking")
@@ -50,7 +33,7 @@ func TestFollowerWithAStalledDiskHoldsFewEntriesAndCatchesUp(t *testing.T) {
 		lastIndex = c.commitEntry(leader, make([]byte, entryBytes))
 	}
 	c.RunFor(100 * time.Millisecond)
-	require.Equal(t, limitBytes, stalled.host.store.getUnwrittenBytes())
+	require.Equal(t, limitBytes, stalled.host.store.GetUnwrittenBytes())
 	stalled.WorkStallRate = 0
 	stalled.ResumeWork()
 	c.waitUntilApplied(stalled, lastIndex)

@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // MinOfflineVersion is the format version in which an OfflineStore writes, until RaiseActiveVersion.
@@ -31,12 +32,12 @@ type OfflineStore struct {
 func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
 	h := assembleHost(eventloop.New(node, nil, random, slog.Default()), options)
 	h.loop.RaiseActiveVersion(MinOfflineVersion)
-	h.store.disableAutomaticWrites()
+	h.store.DisableAutomaticWrites()
 	if err := h.loadStore(); err != nil {
 		return nil, err
 	}
 	s := &OfflineStore{host: h}
-	if err := h.store.initializeDisk(); err != nil {
+	if err := h.store.InitializeDisk(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -48,7 +49,7 @@ func (s *OfflineStore) RaiseActiveVersion(version codec.Version) {
 }
 
 // Close discards the changes since the last Commit.
-func (s *OfflineStore) Close() error { return s.host.store.getLog().Close() }
+func (s *OfflineStore) Close() error { return s.host.store.GetLog().Close() }
 
 // GetDisk returns the disk's identity and sequence number.
 func (s *OfflineStore) GetDisk() (domain.DiskID, uint64) {
@@ -78,7 +79,7 @@ func (s *OfflineStore) IsDiskCurrent() bool { return s.host.suspicion.isDiskCurr
 func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key) }
 
 // SetValue changes a node-level record.
-func (s *OfflineStore) SetValue(key string, value []byte) { s.host.store.addValue(key, value) }
+func (s *OfflineStore) SetValue(key string, value []byte) { s.host.store.AddValue(key, value) }
 
 // ListRecoveries returns the recoveries that the node has learned of.
 func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.host.readRecoveries() }
@@ -88,26 +89,26 @@ func (s *OfflineStore) RetainQuarantines() { s.host.quarantines.retainQuarantine
 
 // VisitReplicas passes visit the state of each replica at the end of its log. machine is nil if the replica is
 // damaged. hasLearner reports a learner, a joint configuration, or a change of them that the replica has not committed.
-func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine DetachedMachine)) error {
+func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine raftstore.DetachedMachine)) error {
 	h := s.host
-	for _, record := range h.store.listReplicas() {
-		copied := &database{record: record}
-		copied.record.Generation++
-		var machine DetachedMachine
+	for _, record := range h.store.ListReplicas() {
+		copied := &raftstore.Database{Record: record}
+		copied.Record.Generation++
+		var machine raftstore.DetachedMachine
 		hasUncommittedChange := false
-		err := h.store.checkpointReplica(record, copied, func(applied DetachedMachine) (err error) {
+		err := h.store.CheckpointReplica(record, copied, func(applied raftstore.DetachedMachine) (err error) {
 			machine = applied
 			hasUncommittedChange, err = s.hasUncommittedMembershipChange(record.ID)
 			return err
 		})
 		if err == nil {
-			hasLearner := len(copied.flushed.Learners) > 0 || copied.flushed.Successor != 0 || hasUncommittedChange
-			visit(record.Shard, h.store.describeLog(record.ID, copied.flushed.Voters), hasLearner, machine)
-		} else if isDamage(err) {
+			hasLearner := len(copied.Flushed.Learners) > 0 || copied.Flushed.Successor != 0 || hasUncommittedChange
+			visit(record.Shard, h.store.DescribeLog(record.ID, copied.Flushed.Voters), hasLearner, machine)
+		} else if raftstore.IsDamage(err) {
 			visit(record.Shard, wire.ReplicaLog{ID: record.ID}, false, nil)
 			err = nil
 		}
-		if err := errors.Join(err, h.options.FS.RemoveAll(h.store.files.getStorePath(copied.record.getDirectoryName()))); err != nil {
+		if err := errors.Join(err, h.options.FS.RemoveAll(h.store.Files.GetStorePath(copied.Record.GetDirectoryName()))); err != nil {
 			return err
 		}
 	}
@@ -115,7 +116,7 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 }
 
 func (s *OfflineStore) hasUncommittedMembershipChange(id domain.ReplicaID) (bool, error) {
-	log := s.host.store.getLog()
+	log := s.host.store.GetLog()
 	base, lastIndex := log.GetBounds(id)
 	for index := max(base.Index, log.GetHardState(id).GetCommit()) + 1; index <= lastIndex; index++ {
 		if entries, err := log.GetEntries(id, index, index+1, 0); err != nil || entries[0].GetType() != raftpb.EntryNormal {
@@ -126,17 +127,17 @@ func (s *OfflineStore) hasUncommittedMembershipChange(id domain.ReplicaID) (bool
 }
 
 // GetCatalogVersion returns the newest catalog version that has changed the disk's replicas.
-func (s *OfflineStore) GetCatalogVersion() uint64 { return s.host.store.getCatalogVersion() }
+func (s *OfflineStore) GetCatalogVersion() uint64 { return s.host.store.GetCatalogVersion() }
 
 // SetCatalogVersion makes the node ignore the replicas that older catalog versions assign to it.
 func (s *OfflineStore) SetCatalogVersion(version uint64) {
-	s.host.store.setCatalogVersion(version)
-	s.host.store.storeManifest()
+	s.host.store.SetCatalogVersion(version)
+	s.host.store.StoreManifest()
 }
 
 // RemoveReplica removes the replica of shard, if there is one. The next start deletes its files.
 func (s *OfflineStore) RemoveReplica(shard domain.ShardID) {
-	if record := s.host.store.findReplica(shard); record != nil {
+	if record := s.host.store.FindReplica(shard); record != nil {
 		s.host.removeReplica(*record)
 	}
 }
@@ -144,22 +145,22 @@ func (s *OfflineStore) RemoveReplica(shard domain.ShardID) {
 // FoundReplica creates a founding replica whose machine has adopted seed. No replica of the disk may have the ID id.
 func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte) error {
 	h := s.host
-	created, err := h.store.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
+	created, err := h.store.CreateDatabase(raftstore.ReplicaRecord{Shard: shard, ID: id}, raftstore.AppliedState{Index: 1, Term: 1, Voters: founders}, nil)
 	if err != nil {
 		return err
 	}
-	machine, err := h.options.OpenDetachedMachine(shard, created.db, nil)
+	machine, err := h.options.OpenDetachedMachine(shard, created.DB, nil)
 	if err == nil {
 		_, err = machine.AdoptSeed(seed)
 	}
-	h.store.recordReplica(created.record)
-	h.store.addUpdate(created.buildFirstUpdate())
-	return errors.Join(err, created.db.Flush(), created.db.Close())
+	h.store.RecordReplica(created.Record)
+	h.store.AddUpdate(created.BuildFirstUpdate())
+	return errors.Join(err, created.DB.Flush(), created.DB.Close())
 }
 
 // Commit writes all changes atomically.
 func (s *OfflineStore) Commit() error {
-	return s.host.store.writePending()
+	return s.host.store.WritePending()
 }
 
 // ReadRequiredLogs returns the committed value of SetRequiredLogs, without the effects of ForbidElections.

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // outbox sends the Raft messages of a replica, none of them before its term is durable.
@@ -24,7 +25,7 @@ type outbox struct {
 	core          *raftCore
 	peers         *peerSet
 	voteGate      *voteGate
-	store         *diskStore
+	store         *raftstore.Store
 	quorumLatency *time.Duration
 	host          interface {
 		isDiskVerified() bool
@@ -41,8 +42,8 @@ type outbox struct {
 	deferredMessages []*raftpb.Message
 }
 
-func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
-	return o.store.newPeerHeader(o.core.database.record, to, term)
+func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) raftstore.PeerHeader {
+	return o.store.NewPeerHeader(o.core.database.Record, to, term)
 }
 
 // sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
@@ -69,7 +70,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
 	encoded.SenderCommit = o.core.hardState.GetCommit()
-	if usage := o.store.space.getUsage(); usage.IsNearFull() {
+	if usage := o.store.Space.GetUsage(); usage.IsNearFull() {
 		encoded.IsNearFull, encoded.Usage = true, usage
 	}
 	if message.GetType() == raftpb.MsgApp && o.peers.getPeer(to).matchedTerm != message.GetTerm() {

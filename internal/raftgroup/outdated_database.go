@@ -6,16 +6,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // discardOutdatedDatabases lets a lagging replica catch up although its disk cannot hold two copies. The replica
 // keeps its log and its votes. The task handles one replica at a time, and runs as long as the host.
 func (s *groupSet) discardOutdatedDatabases(task *eventloop.Task) {
-	for ; ; task.Sleep(spaceRetryInterval) {
+	for ; ; task.Sleep(snapshot.SpaceRetryInterval) {
 		for _, group := range s.listActiveGroups() {
 			if group.shouldDiscardDatabase(task) {
-				group.database.recordDamage(errOutdated)
+				group.database.RecordDamage(integrity.ErrOutdated)
 				s.stopDamagedGroups()
 			}
 		}
@@ -29,7 +32,7 @@ func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
 	if !isStalled() {
 		return false
 	}
-	task.Sleep(spaceRetryInterval)
+	task.Sleep(snapshot.SpaceRetryInterval)
 	return isStalled() && g.fitsOnlyWithout(task, d) && isStalled() && g.isDatabaseRedundant(task) && isStalled()
 }
 
@@ -37,27 +40,27 @@ func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
 func (g *Group) isLaggingForSpace() bool {
 	s := g.set
 	if !s.owner.isDiskVerified() || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
-		s.fetcher.isFetching() || s.store.hasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
+		s.fetcher.IsFetching() || s.store.HasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
-	return s.store.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || s.store.space.getUsage().IsNearFloorAppend()
+	return s.store.Alarms.IsActive(g.Shard, cluster.AlarmNoSpace) || s.store.Space.GetUsage().IsNearFloorAppend()
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
 // That includes a smaller state if the node receives no entries, which would have deleted the difference.
-func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
-	byteCount, _ := g.set.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
+func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *raftstore.Database) bool {
+	byteCount, _ := g.set.fetcher.QuerySize(task, d.Record, g.leader, g.GetTerm())
 	var ownBytes int64
-	if byteCount == 0 || !g.store.awaitDatabase(task, d, func() error {
-		ownBytes = d.db.GetDiskUsage()
+	if byteCount == 0 || !g.store.AwaitDatabase(task, d, func() error {
+		ownBytes = d.DB.GetDiskUsage()
 		return nil
 	}) {
 		return false
 	}
-	usage := g.store.space.measureUsage(task)
+	usage := g.store.Space.MeasureUsage(task)
 	const minSavedBytes = 256 << 10
 	if usage.IsNearFloorAppend() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
-		usage.HasFreeBytes(byteCount+byteCount/16+getSnapshotFloor(usage, byteCount)-ownBytes) {
+		usage.HasFreeBytes(byteCount+byteCount/16+snapshot.GetSnapshotFloor(usage, byteCount)-ownBytes) {
 		return true
 	}
 	// The margin covers the error of the estimate, and the growth until the snapshot starts.
@@ -78,5 +81,5 @@ func (g *Group) isDatabaseRedundant(task *eventloop.Task) bool {
 		}
 	}
 	return last.Index == g.applied.Index && g.appender.hasFinalPosition() && !g.IsDisputed() && !g.forkDetector.isForked &&
-		g.applied.hasQuorum(func(id domain.ReplicaID) bool { return slices.Contains(holders, id) })
+		g.applied.HasQuorum(func(id domain.ReplicaID) bool { return slices.Contains(holders, id) })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -174,7 +175,9 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 			}
 
 			c.options.GetWitnesses = func() witness.Members { return changed }
-			added.Run(func() { added.host.suspicion.noteCreatedReplica(replicaRecord{Shard: domain.CatalogShard}, false) })
+			added.Run(func() {
+				added.host.suspicion.noteCreatedReplica(raftstore.ReplicaRecord{Shard: domain.CatalogShard}, false)
+			})
 			c.RunFor(time.Second)
 			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
 			c.waitUntil("the intact disk has passed its check", func() bool { return followers[1].host.GetDisk() != 0 })
@@ -207,13 +210,13 @@ func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
 	c := startCluster(t, 1, Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	node.Crash()
-	detector := &node.host.store.copyDetector
-	require.NoError(t, node.disk.Link(detector.getMarkerPath(detector.markerName), detector.getMarkerPath("0")))
-	require.NoError(t, syncTree(node.disk, detector.storePath))
+	detector := &node.host.store.CopyDetector
+	require.NoError(t, node.disk.Link(detector.GetMarkerPath(detector.MarkerName), detector.GetMarkerPath("0")))
+	require.NoError(t, raftstore.SyncTree(node.disk, detector.StorePath))
 	c.restartNodes(node)
 	var disks []*vfs.MemFS
-	detector = &node.host.store.copyDetector
-	detector.fs = errorfs.Wrap(detector.fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+	detector = &node.host.store.CopyDetector
+	detector.FS = errorfs.Wrap(detector.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
 		disks = append(disks, node.copyDisk())
 		return nil
 	}))

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // quarantineKey holds the names, separated by spaces, of the quarantines that the cluster is replacing.
@@ -18,7 +19,7 @@ const quarantineKey = "replication/quarantines"
 // quarantineList decides when the former stores of a node may be deleted.
 type quarantineList struct {
 	node  domain.NodeID
-	files storeFiles
+	files raftstore.Files
 	host  interface {
 		GetDisk() domain.DiskID
 		GetValue(key string) []byte
@@ -35,7 +36,7 @@ var errForkedCatalog = errors.New("the node has run as the only coordinator on a
 // reportRollback implements witnessEnvironment.onRollback.
 func (h *Host) reportRollback(err error, wasUsed bool) {
 	group := h.groups.findOpenGroup(domain.CatalogShard)
-	if wasUsed && group != nil && slices.Equal(group.getAppliedState().Voters, []domain.ReplicaID{group.ID}) {
+	if wasUsed && group != nil && slices.Equal(group.GetAppliedState().Voters, []domain.ReplicaID{group.ID}) {
 		err = fmt.Errorf("%w: %w", err, errForkedCatalog)
 	}
 	h.reportDamage(err)
@@ -45,21 +46,21 @@ func (h *Host) reportRollback(err error, wasUsed bool) {
 // databases must be closed.
 func (h *Host) replaceDisk() error {
 	fs := h.options.FS
-	if h.store.getLog() != nil {
+	if h.store.GetLog() != nil {
 		h.quarantines.newQuarantines = append(h.quarantines.newQuarantines, h.quarantines.listReplacedQuarantines()...)
 	}
-	for _, record := range h.store.listReplicas() {
-		h.store.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
+	for _, record := range h.store.ListReplicas() {
+		h.store.Alarms.ResolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
 	}
 	for number := 1; ; number++ {
-		name := fmt.Sprint(quarantinePrefix, number)
+		name := fmt.Sprint(raftstore.QuarantinePrefix, number)
 		target := fs.PathJoin(h.options.Directory, name)
 		if _, err := fs.Stat(target); err == nil {
 			continue
 		} else if !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
-		if err := fs.Rename(fs.PathJoin(h.options.Directory, storeName), target); err != nil {
+		if err := fs.Rename(fs.PathJoin(h.options.Directory, raftstore.StoreName), target); err != nil {
 			return err
 		}
 		h.loop.Logger.Warn("moved the store aside", "path", target)
@@ -87,9 +88,9 @@ func (q *quarantineList) removeReplacedQuarantines(task *eventloop.Task, state *
 	case !hasFormerDisk && len(names) > 0:
 		task.RunInBackground(func() {
 			for _, name := range names {
-				err = errors.Join(err, q.files.fs.RemoveAll(q.files.fs.PathJoin(q.files.directory, name)))
+				err = errors.Join(err, q.files.FS.RemoveAll(q.files.FS.PathJoin(q.files.Directory, name)))
 			}
-			err = errors.Join(err, q.files.syncDirectory(q.files.directory))
+			err = errors.Join(err, q.files.SyncDirectory(q.files.Directory))
 		})
 		names = nil
 	default:
@@ -101,8 +102,8 @@ func (q *quarantineList) removeReplacedQuarantines(task *eventloop.Task, state *
 
 // checkNoQuarantine guards the founding of a cluster. A node whose damaged store held the only
 // record of its cluster would otherwise serve an empty one.
-func (f storeFiles) checkNoQuarantine() error {
-	names, err := f.listNames(f.directory, quarantinePrefix)
+func checkNoQuarantine(f raftstore.Files) error {
+	names, err := f.ListNames(f.Directory, raftstore.QuarantinePrefix)
 	if err != nil || len(names) == 0 {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // raftCore is the raft.RawNode of a Group, with the state that all parts of the group read.
@@ -19,8 +20,8 @@ type raftCore struct {
 	raft *raft.RawNode
 	// scheduleReady must follow each call that changes raft.
 	scheduleReady func()
-	database      *database
-	applied       appliedState
+	database      *raftstore.Database
+	applied       raftstore.AppliedState
 	isStopped     bool
 
 	// hardState, leader and isRaftLeader reflect the last Ready. A newer term inside raft has not
@@ -39,7 +40,7 @@ func (c *raftCore) IsLeader() bool { return c.isLeader }
 
 func (c *raftCore) isVoter() bool { return slices.Contains(c.applied.Voters, c.ID) }
 
-func (c *raftCore) leadsTerm(term uint64) bool { return c.isRaftLeader && c.GetTerm() == term }
+func (c *raftCore) LeadsTerm(term uint64) bool { return c.isRaftLeader && c.GetTerm() == term }
 
 // GetTerm returns the current Raft term.
 func (c *raftCore) GetTerm() uint64 { return c.hardState.GetTerm() }
@@ -86,13 +87,13 @@ func (c *raftCore) step(message *raftpb.Message) {
 	c.scheduleReady()
 }
 
-// getDatabase returns the replica's database. Installing a snapshot replaces it.
-func (c *raftCore) getDatabase() *database { return c.database }
+// GetDatabase returns the replica's database. Installing a snapshot replaces it.
+func (c *raftCore) GetDatabase() *raftstore.Database { return c.database }
 
-// getAppliedState returns the state after the last applied entry. The caller must not modify it.
-func (c *raftCore) getAppliedState() *appliedState { return &c.applied }
+// GetAppliedState returns the state after the last applied entry. The caller must not modify it.
+func (c *raftCore) GetAppliedState() *raftstore.AppliedState { return &c.applied }
 
-// reportSnapshotFailure implements snapshotSource. Raft ignores it if the follower has acknowledged the snapshot.
-func (c *raftCore) reportSnapshotFailure(to domain.ReplicaID) {
+// ReportSnapshotFailure implements snapshot.Source. Raft ignores it if the follower has acknowledged the snapshot.
+func (c *raftCore) ReportSnapshotFailure(to domain.ReplicaID) {
 	c.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 }

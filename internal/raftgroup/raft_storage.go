@@ -15,7 +15,7 @@ import (
 type raftStorage struct{ group *Group }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.group.hardState, s.group.applied.buildSnapshot().Metadata.ConfState, nil
+	return s.group.hardState, s.group.applied.BuildSnapshot().Metadata.ConfState, nil
 }
 
 // Entries returns none for a follower whose node has a full catchUpWindow. Raft then sends an empty append.
@@ -25,7 +25,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if recipient == 0 {
 		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
 	}
-	if low > g.truncator.retained.getBaseIndex() {
+	if low > g.truncator.retained.GetBaseIndex() {
 		if maxBytes = uint64(g.set.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
 			return nil, nil
 		}
@@ -53,7 +53,7 @@ func (s raftStorage) findRecipient(index uint64) (recipient domain.NodeID) {
 }
 
 func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.group.truncator.retained.getEntries(low, high, maxBytes)
+	entries, err := s.group.truncator.retained.GetEntries(low, high, maxBytes)
 	switch {
 	case err == nil || errors.Is(err, raft.ErrCompacted):
 		return entries, err
@@ -65,24 +65,24 @@ func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, e
 	}
 	// Raft panics after any other error. It gets an empty entry instead, which has no effect
 	// because processReady and startApply stop a damaged replica.
-	s.group.database.recordDamage(err)
+	s.group.database.RecordDamage(err)
 	term, err := s.Term(low)
 	return []*raftpb.Entry{{Index: new(low), Term: new(term)}}, err
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
-	return s.group.truncator.retained.getTerm(index)
+	return s.group.truncator.retained.GetTerm(index)
 }
 
 func (s raftStorage) LastIndex() (uint64, error) {
-	_, lastIndex := s.group.store.getLog().GetBounds(s.group.ID)
+	_, lastIndex := s.group.store.GetLog().GetBounds(s.group.ID)
 	return lastIndex, nil
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) {
-	return s.group.truncator.retained.getBaseIndex() + 1, nil
+	return s.group.truncator.retained.GetBaseIndex() + 1, nil
 }
 
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return s.group.applied.buildSnapshot(), nil
+	return s.group.applied.BuildSnapshot(), nil
 }

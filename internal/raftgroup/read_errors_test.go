@@ -13,12 +13,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
-func (n *testNode) getGeneration() uint64 { return n.host.store.findReplica(testShard).Generation }
+func (n *testNode) getGeneration() uint64 { return n.host.store.FindReplica(testShard).Generation }
 
 // newOptionsWithoutCompactions keeps Pebble from replacing the file that a test has selected.
 func newOptionsWithoutCompactions(domain.ShardID) *engine.Options {
@@ -62,7 +63,7 @@ func TestUnreadableFileCostsOnlyItsDatabase(t *testing.T) {
 func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 	for name, shouldFail := range map[string]func(errorfs.Op) bool{
 		"data":      world.IsDataRead,
-		"databases": func(operation errorfs.Op) bool { return strings.Contains(operation.Path, replicaPrefix) },
+		"databases": func(operation errorfs.Op) bool { return strings.Contains(operation.Path, raftstore.ReplicaPrefix) },
 		"tables":    func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, engine.TableSuffix) },
 		"log": func(operation errorfs.Op) bool {
 			return world.IsDataRead(operation) && strings.Contains(operation.Path, "/wal/")
@@ -119,7 +120,7 @@ func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 			require.NoError(t, c.restartNode(node, node.copyDisk()))
 			var readCount atomic.Int64
 			node.readFaults.FailReads(func(operation errorfs.Op) bool {
-				isFailing := strings.Contains(operation.Path, replicaPrefix) && readCount.Add(1) == failedIndex
+				isFailing := strings.Contains(operation.Path, raftstore.ReplicaPrefix) && readCount.Add(1) == failedIndex
 				if isFailing {
 					t.Logf("failing %+v", operation)
 				}
@@ -144,10 +145,10 @@ func TestMissingLogOfARetiredDatabaseCostsNoDisk(t *testing.T) {
 		c, _, followers := startFilledCluster(t, 3, Options{})
 		victim := followers[0]
 		victim.Run(func() {
-			databases, opened := victim.host.store, &database{record: replicaRecord{Shard: testShard + 1}}
-			databases.useDatabase(opened, func() error { return errLogRolledBack }, func(err error) { require.ErrorIs(t, err, errLogRolledBack) })
+			databases, opened := victim.host.store, &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: testShard + 1}}
+			databases.UseDatabase(opened, func() error { return raftstore.ErrLogRolledBack }, func(err error) { require.ErrorIs(t, err, raftstore.ErrLogRolledBack) })
 			if isRetired {
-				databases.retireDatabase(opened, retention{})
+				databases.RetireDatabase(opened, raftstore.Retention{})
 			}
 		})
 		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return victim.host.diskFailure != nil }))

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // replicaSpecification describes a replica to create. One without founders starts empty and
@@ -25,15 +26,15 @@ type replicaSpecification struct {
 // take a task run only in Host.runLifecycle.
 type reconciler struct {
 	loop         *eventloop.Loop
-	store        *diskStore
+	store        *raftstore.Store
 	groups       *groupSet
 	forkArchiver *forkArchiver
 	quarantines  *quarantineList
-	suspicion    *suspicion
+	suspicion    *rollbackState
 	host         interface {
 		readRecoveries() ([]cluster.Recovery, error)
 		SetValue(key string, value []byte, done func())
-		removeReplica(record replicaRecord)
+		removeReplica(record raftstore.ReplicaRecord)
 		isStopping() bool
 		wakeLifecycle()
 	}
@@ -43,22 +44,22 @@ type reconciler struct {
 }
 
 func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
-	if specification := c.bootstrap; specification != nil && c.store.getCatalogVersion() == 0 && len(c.store.listReplicas()) == 0 {
-		if task.RunInBackground(func() { err = c.store.files.checkNoQuarantine() }); err != nil {
+	if specification := c.bootstrap; specification != nil && c.store.GetCatalogVersion() == 0 && len(c.store.ListReplicas()) == 0 {
+		if task.RunInBackground(func() { err = checkNoQuarantine(c.store.Files) }); err != nil {
 			return err
 		}
 		if err = c.createReplica(task, *specification); err != nil {
 			return err
 		}
 	}
-	if err = c.groups.getRebuilder().installReplacements(task); err != nil {
+	if err = c.groups.getRebuilder().InstallReplacements(task); err != nil {
 		return err
 	}
 	if err = c.forkArchiver.preserveForkedReplicas(task); err != nil {
 		return err
 	}
 	state := c.desiredState
-	if state == nil || state.Version == 0 || state.Version < c.store.getCatalogVersion() {
+	if state == nil || state.Version == 0 || state.Version < c.store.GetCatalogVersion() {
 		c.suspicion.noteReconciledState(0) // That version assigns no replica.
 		return nil
 	}
@@ -69,7 +70,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 	if err := c.followRecoveries(task, state, assigned); err != nil {
 		return err
 	}
-	for _, record := range c.store.listReplicas() {
+	for _, record := range c.store.ListReplicas() {
 		if state.FindRecovery(record.Shard) != nil {
 			continue // followRecoveries still needs it.
 		}
@@ -77,7 +78,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 			continue // state has never created the shard, so it is from a fork of the catalog.
 		}
 		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && c.canDeleteReplica(task, state.FindShard(record.Shard)) {
-			c.store.setCatalogVersion(state.Version)
+			c.store.SetCatalogVersion(state.Version)
 			if state.FindShard(record.Shard) == nil {
 				if err := c.preserveUndrainedReplica(task, record); err != nil {
 					return err
@@ -89,8 +90,8 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 		}
 	}
 	for _, specification := range assigned {
-		if c.store.findReplica(specification.shard) == nil && !c.host.isStopping() {
-			c.store.setCatalogVersion(state.Version)
+		if c.store.FindReplica(specification.shard) == nil && !c.host.isStopping() {
+			c.store.SetCatalogVersion(state.Version)
 			if err = c.createReplica(task, specification); err != nil {
 				return err
 			}
@@ -109,7 +110,7 @@ func (c *reconciler) listAssignedReplicas(state *cluster.State) (assigned []repl
 			if replica.ID.GetNode() != c.loop.ID {
 				continue
 			}
-			if replica.Disk != c.store.getDurableLSN().Disk {
+			if replica.Disk != c.store.GetDurableLSN().Disk {
 				hasFormerReplicas = true
 				continue
 			}
@@ -128,15 +129,15 @@ func (c *reconciler) listAssignedReplicas(state *cluster.State) (assigned []repl
 }
 
 func (c *reconciler) createReplica(task *eventloop.Task, specification replicaSpecification) (err error) {
-	record := replicaRecord{Shard: specification.shard, ID: specification.id}
-	var applied appliedState
+	record := raftstore.ReplicaRecord{Shard: specification.shard, ID: specification.id}
+	var applied raftstore.AppliedState
 	if len(specification.founders) > 0 && specification.source == 0 {
 		// Starting above index zero means that later members always need a snapshot, which
 		// carries the seed.
-		applied = appliedState{Index: 1, Term: 1, Voters: specification.founders}
+		applied = raftstore.AppliedState{Index: 1, Term: 1, Voters: specification.founders}
 	}
-	var created *database
-	if task.RunInBackground(func() { created, err = c.store.createDatabase(record, applied, specification.seed) }); err != nil {
+	var created *raftstore.Database
+	if task.RunInBackground(func() { created, err = c.store.CreateDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
 	c.suspicion.noteCreatedReplica(record, len(specification.founders) > 0)
@@ -144,21 +145,21 @@ func (c *reconciler) createReplica(task *eventloop.Task, specification replicaSp
 }
 
 // startCreatedReplica commits a new replica, whose log starts after the state of its flushed database.
-func (c *reconciler) startCreatedReplica(task *eventloop.Task, created *database) error {
-	c.store.recordReplica(created.record)
-	c.store.addUpdate(created.buildFirstUpdate())
-	task.Wait(c.store.addCallback)
-	c.loop.Logger.Info("created replica", "shard", created.record.Shard, "is_founder", created.flushed.Index > 0)
-	return c.groups.addGroup(created)
+func (c *reconciler) startCreatedReplica(task *eventloop.Task, created *raftstore.Database) error {
+	c.store.RecordReplica(created.Record)
+	c.store.AddUpdate(created.BuildFirstUpdate())
+	task.Wait(c.store.AddCallback)
+	c.loop.Logger.Info("created replica", "shard", created.Record.Shard, "is_founder", created.Flushed.Index > 0)
+	return c.groups.AddGroup(created)
 }
 
-func (c *reconciler) deleteReplica(task *eventloop.Task, record replicaRecord) error {
+func (c *reconciler) deleteReplica(task *eventloop.Task, record raftstore.ReplicaRecord) error {
 	c.groups.stopReplicaForDeletion(task, record.Shard)
 	c.host.removeReplica(record)
-	task.Wait(c.store.addCallback)
+	task.Wait(c.store.AddCallback)
 	c.loop.Logger.Info("deleted replica", "shard", record.Shard)
-	c.store.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
-	return c.store.removeDatabases(task, record.ID)
+	c.store.Alarms.ResolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
+	return c.store.RemoveDatabases(task, record.ID)
 }
 
 // canDeleteReplica reports whether the node's replica of shard, which no longer lists it, is redundant. shard is nil if

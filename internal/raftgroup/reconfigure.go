@@ -11,11 +11,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
 // reconfigurer proposes the membership changes of a leader.
 type reconfigurer struct {
-	sender             *snapshotSender
+	sender             *snapshot.Sender
 	core               *raftCore
 	peers              *peerSet
 	isDisputed         func() bool
@@ -70,7 +71,7 @@ func (r *reconfigurer) buildGroupReply() *wire.GroupReply {
 		reply.Replicas = append(reply.Replicas, wire.ReplicaStatus{
 			ID: replica, IsVoter: kind == raft.ProgressTypePeer,
 			IsActive: r.peers.isPeerActive(replica), IsCaughtUp: r.peers.isCaughtUp(replica, &progress),
-			SnapshotBytes: r.sender.getProgress(replica).AcknowledgedBytes, MatchIndex: progress.Match,
+			SnapshotBytes: r.sender.GetProgress(replica).AcknowledgedBytes, MatchIndex: progress.Match,
 		})
 	})
 	return reply

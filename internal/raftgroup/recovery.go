@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // recoveriesKey holds State.Recoveries as JSON, unless that is empty. Without the catalog, nothing else
@@ -25,7 +26,7 @@ const losslessRevisionKey = "replication/lossless-revision"
 func (c *reconciler) stopReplacedReplicas() {
 	for _, group := range c.groups.ListGroups() {
 		if c.desiredState != nil && c.desiredState.FindRecovery(group.Shard) != nil {
-			c.groups.stopReplica(group.Shard, retention{})
+			c.groups.stopReplica(group.Shard, raftstore.Retention{})
 		}
 	}
 }
@@ -44,16 +45,16 @@ func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
 // that data, so that another recovery can use it; but see canYieldSpace. It is then preserved if it may have later writes, and else deleted.
 func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	c.storeRecoveries(task, state.Recoveries)
-	for _, listed := range c.store.listReplicas() {
+	for _, listed := range c.store.ListReplicas() {
 		recovery := state.FindRecovery(listed.Shard)
 		if recovery == nil || c.host.isStopping() {
 			continue
 		}
 		c.groups.stopReplicaForDeletion(task, listed.Shard)
-		task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
-		c.store.waitForRetiredDatabases(task, listed.ID)
-		record := *c.store.findReplica(listed.Shard)
-		c.store.setCatalogVersion(state.Version)
+		task.Wait(c.store.AddCallback) // The stopped group's last writes may include a snapshot.
+		c.store.WaitForRetiredDatabases(task, listed.ID)
+		record := *c.store.FindReplica(listed.Shard)
+		c.store.SetCatalogVersion(state.Version)
 		isSource := record.ID == recovery.Source && !c.mayOutvoteFounder(state, recovery) || c.canReplaceSource(recovery, record.ID)
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
@@ -63,14 +64,14 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 				err = c.preserveUndrainedReplica(task, record)
 			} else if recovery.Source == 0 && recovery.Successor == 0 {
 				// The plan has removed a shard without known keys, such as one that was being created.
-				err = c.forkArchiver.preserveAsFork(task, record, DetachedMachine.HasStoredSpans)
+				err = c.forkArchiver.preserveAsFork(task, record, raftstore.DetachedMachine.HasStoredSpans)
 			} else if result.IsForked {
 				err = c.forkArchiver.preserveReplacedReplica(task, record)
 			} else if !result.IsRedundant && !c.canYieldSpace(task, state, recovery, record.ID) {
 				c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 				continue
 			}
-		} else if c.store.findReplica(recovery.Successor) == nil {
+		} else if c.store.FindReplica(recovery.Successor) == nil {
 			err = c.createSuccessor(task, record, assigned[index], recovery.Revision)
 		}
 		if err != nil {
@@ -96,7 +97,7 @@ func hasEarlierRecovery(state *cluster.State, last *cluster.Recovery) bool {
 // successor with the selected log. A later term of the replaced shard would win against the successor's own writes.
 func (c *reconciler) mayOutvoteFounder(state *cluster.State, recovery *cluster.Recovery) bool {
 	selected, successor := wire.ReplicaLog{LastTerm: recovery.SourceTerm, LastIndex: recovery.SourceIndex}, state.FindShard(recovery.Successor)
-	return successor != nil && selected.LastIndex > 0 && wire.CompareLogs(c.store.describeLog(recovery.Source, nil), selected) > 0 &&
+	return successor != nil && selected.LastIndex > 0 && wire.CompareLogs(c.store.DescribeLog(recovery.Source, nil), selected) > 0 &&
 		slices.ContainsFunc(successor.Founders, func(id domain.ReplicaID) bool {
 			return id.GetNode() != c.loop.ID && slices.Contains(recovery.Nodes, id.GetNode())
 		})
@@ -104,24 +105,24 @@ func (c *reconciler) mayOutvoteFounder(state *cluster.State, recovery *cluster.R
 
 // canReplaceSource reports whether the replaced replica id has the source's log, and the node has no empty successor.
 func (c *reconciler) canReplaceSource(recovery *cluster.Recovery, id domain.ReplicaID) bool {
-	if successor := c.store.findReplica(recovery.Successor); successor != nil && c.store.describeLog(successor.ID, nil).LastIndex == 0 {
+	if successor := c.store.FindReplica(recovery.Successor); successor != nil && c.store.DescribeLog(successor.ID, nil).LastIndex == 0 {
 		return false
 	}
-	last := c.store.describeLog(id, nil)
+	last := c.store.DescribeLog(id, nil)
 	return last.LastIndex > 0 && last.LastIndex == recovery.SourceIndex && last.LastTerm == recovery.SourceTerm
 }
 
 // isSourcePrefix reports whether the log of the replaced replica id is known to be a prefix of the source's: both end in
 // one term, or it was committed before the source's last term.
 func (c *reconciler) isSourcePrefix(recovery *cluster.Recovery, id domain.ReplicaID) bool {
-	last := c.store.describeLog(id, nil)
-	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.store.getLog().GetHardState(id).GetCommit()
+	last := c.store.DescribeLog(id, nil)
+	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.store.GetLog().GetHardState(id).GetCommit()
 	return last.LastIndex <= recovery.SourceIndex && (last.LastTerm == recovery.SourceTerm || isCommitted)
 }
 
 // compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless isSourcePrefix.
 func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
-	last, successor := c.store.describeLog(id, nil), state.FindShard(recovery.Successor)
+	last, successor := c.store.DescribeLog(id, nil), state.FindShard(recovery.Successor)
 	if failpoint.IsEnabled("recovery-from-a-survivor-deletes-later-entries") && recovery.Source != 0 {
 		return deletionReply{IsRedundant: true}
 	}
@@ -132,7 +133,7 @@ func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.S
 	if !isPrefix {
 		last.LastIndex, last.LastTerm = recovery.SourceIndex, recovery.SourceTerm
 	}
-	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: historyPoint{Index: last.LastIndex, Term: last.LastTerm}}
+	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: raftstore.HistoryPoint{Index: last.LastIndex, Term: last.LastTerm}}
 	voters, redundantCount, isForked := successor.ListVoters(), 0, false
 	// The node neither creates a replica nor stops during these calls.
 	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
@@ -179,28 +180,28 @@ func (s *OfflineStore) SetLosslessRecovery(revision domain.Revision, isLossless 
 }
 
 func (c *reconciler) isLosslessRecovery(revision domain.Revision) bool {
-	return string(c.store.getLog().GetValue(losslessRevisionKey)) == fmt.Sprint(revision)
+	return string(c.store.GetLog().GetValue(losslessRevisionKey)) == fmt.Sprint(revision)
 }
 
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
 // It first preserves a source with keys that the successor lacks, unless the plan has found their owner intact.
-func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification, revision domain.Revision) (err error) {
-	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
+func (c *reconciler) createSuccessor(task *eventloop.Task, source raftstore.ReplicaRecord, specification replicaSpecification, revision domain.Revision) (err error) {
+	created := &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: specification.shard, ID: specification.id}}
 	hasDeletedKeys := false
 	task.RunInBackground(func() {
-		err = c.store.checkpointReplica(source, created, func(machine DetachedMachine) (err error) {
-			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
+		err = c.store.CheckpointReplica(source, created, func(machine raftstore.DetachedMachine) (err error) {
+			applied := raftstore.AppliedState{Index: created.Flushed.Index, Term: created.Flushed.Term, Voters: specification.founders}
 			hasDeletedKeys, err = machine.AdoptSeed(specification.seed)
-			return errors.Join(err, created.setInitialState(applied, specification.seed))
+			return errors.Join(err, created.SetInitialState(applied, specification.seed))
 		})
 	})
 	if err == nil && hasDeletedKeys && !c.isLosslessRecovery(revision) {
 		err = c.forkArchiver.preserveReplacedReplica(task, source)
 	}
 	if err == nil {
-		task.RunInBackground(func() { err = c.store.reopenCheckpoint(created) })
+		task.RunInBackground(func() { err = c.store.ReopenCheckpoint(created) })
 	}
-	if isDamage(err) {
+	if raftstore.IsDamage(err) {
 		c.loop.Logger.Error("the source of a recovery is damaged; recover the successor without it", "shard", specification.shard, "error", err)
 		return c.forkArchiver.preserveReplacedReplica(task, source)
 	} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
@@ -16,7 +17,7 @@ import (
 type rankQuery struct {
 	Shard   domain.ShardID
 	Replica domain.ReplicaID
-	Last    historyPoint
+	Last    raftstore.HistoryPoint
 }
 
 // Code implements codec.Coder.
@@ -36,13 +37,13 @@ func init() { wire.Register[rankQuery]() }
 // snapshot must wait for space, and a majority of its other nodes must have the entries of id, in it or in a replica that outranks id.
 // The ranks are a total order, so the highest majority never yields.
 func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) bool {
-	successor, log := state.FindShard(recovery.Successor), c.store.describeLog(id, nil)
-	last := historyPoint{Index: log.LastIndex, Term: log.LastTerm}
-	if !c.loop.IsVersionActive(codec.Version5) || !c.store.alarms.isActive(successor.ID, cluster.AlarmNoSpace) || !c.isSourcePrefix(recovery, id) {
+	successor, log := state.FindShard(recovery.Successor), c.store.DescribeLog(id, nil)
+	last := raftstore.HistoryPoint{Index: log.LastIndex, Term: log.LastTerm}
+	if !c.loop.IsVersionActive(codec.Version5) || !c.store.Alarms.IsActive(successor.ID, cluster.AlarmNoSpace) || !c.isSourcePrefix(recovery, id) {
 		return false
 	}
 	// Otherwise a copy would not fit in the space of id either.
-	if usage := c.store.space.measureUsage(task); !usage.HasFreeBytes(usage.GetFloorBytes(diskspace.FloorSnapshot)) {
+	if usage := c.store.Space.MeasureUsage(task); !usage.HasFreeBytes(usage.GetFloorBytes(diskspace.FloorSnapshot)) {
 		return false
 	}
 	voters, successorCount, holderCount := successor.ListVoters(), 0, 0
@@ -63,8 +64,8 @@ func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, r
 
 func (c *reconciler) handleRankQuery(caller eventloop.Caller, query *rankQuery) {
 	reply := &deletionReply{}
-	if record := c.store.findReplica(query.Shard); record != nil && slices.Contains(c.listReplacedShards(), query.Shard) {
-		order := wire.CompareLogs(c.store.describeLog(record.ID, nil), wire.ReplicaLog{LastTerm: query.Last.Term, LastIndex: query.Last.Index})
+	if record := c.store.FindReplica(query.Shard); record != nil && slices.Contains(c.listReplacedShards(), query.Shard) {
+		order := wire.CompareLogs(c.store.DescribeLog(record.ID, nil), wire.ReplicaLog{LastTerm: query.Last.Term, LastIndex: query.Last.Index})
 		// Of two prefixes of one log, the later one contains the other.
 		reply.IsRedundant = c.isSourcePrefix(c.desiredState.FindRecovery(query.Shard), record.ID) && (order > 0 || order == 0 && record.ID > query.Replica)
 	}

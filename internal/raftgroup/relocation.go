@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -24,28 +26,28 @@ type relocator struct {
 // relocateEntries handles at most one replica, because it reads the entries on the loop.
 func (r *relocator) relocateEntries() {
 	s := r.set
-	if r.isActive || s.store.getLog().GetSize() <= s.store.getLaggingLogBytes() {
+	if r.isActive || s.store.GetLog().GetSize() <= s.store.GetLaggingLogBytes() {
 		return
 	}
 	r.isActive = true
 	// No write is in progress during a callback. The copies precede the pending updates, which may replace them.
-	s.store.addCallback(func() {
-		for _, record := range s.store.listReplicas() {
+	s.store.AddCallback(func() {
+		for _, record := range s.store.ListReplicas() {
 			if entries := r.readStalledEntries(record); len(entries) > 0 {
-				s.store.rewriteEntries(record.ID, entries)
+				s.store.RewriteEntries(record.ID, entries)
 				break
 			}
 		}
-		s.store.addCallback(func() { r.isActive = false })
+		s.store.AddCallback(func() { r.isActive = false })
 	})
 }
 
-func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
+func (r *relocator) readStalledEntries(record raftstore.ReplicaRecord) []*raftpb.Entry {
 	s := r.set
-	group, rebuilding := s.FindGroup(record.Shard), s.rebuilder.findRebuild(record.Shard)
+	group := s.FindGroup(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
-	canArchive := s.owner.isDiskVerified() && rebuilding != nil && rebuilding.fetched == nil
-	oldIndex := s.store.getLog().GetRetentionIndex(record.ID, s.store.getLaggingLogBytes())
+	canArchive := s.owner.isDiskVerified() && s.rebuilder.GetState(record.Shard) == integrity.RebuildFetching
+	oldIndex := s.store.GetLog().GetRetentionIndex(record.ID, s.store.GetLaggingLogBytes())
 	// An entry that is known to be committed is released once it has been applied.
 	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())
 	if (!canArchive && !isStalled) || oldIndex == 0 {
@@ -53,18 +55,18 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	}
 	// A replica with a database has truncated all but its uncommitted entries. One without may have
 	// many, of which any source of a rebuild is likely to lack only the newest.
-	start := s.store.getLog().FindSuffix(record.ID, maxRelocatedBytes)
+	start := s.store.GetLog().FindSuffix(record.ID, maxRelocatedBytes)
 	if canArchive {
-		start = s.store.getLog().FindSuffix(record.ID, max(s.store.getMaxLogBytes()/32, 1<<20))
-		s.store.getLog().Archive(record.ID, start-1)
+		start = s.store.GetLog().FindSuffix(record.ID, max(s.store.GetMaxLogBytes()/32, 1<<20))
+		s.store.GetLog().Archive(record.ID, start-1)
 	}
-	base, lastIndex := s.store.getLog().GetBounds(record.ID)
+	base, lastIndex := s.store.GetLog().GetBounds(record.ID)
 	if start > base.Index+1 {
 		return nil
 	}
-	entries, err := s.store.getLog().GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
+	entries, err := s.store.GetLog().GetEntries(record.ID, start, lastIndex+1, math.MaxUint64)
 	if damaged, ok := errors.AsType[*wal.EntryError](err); ok && canArchive {
-		s.store.getLog().Archive(record.ID, damaged.Index)
+		s.store.GetLog().Archive(record.ID, damaged.Index)
 	}
 	return entries
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 type drainedReplica struct {
 	Shard   domain.ShardID
 	Members []domain.ReplicaID
-	Last    historyPoint
+	Last    raftstore.HistoryPoint
 }
 
 // Code implements codec.Coder.
@@ -76,7 +77,7 @@ func (h *Host) ListRemovedShardDirectories() []string {
 // listDrainedReplicas returns nil if the record is missing or unreadable.
 func (c *reconciler) listDrainedReplicas() []drainedReplica {
 	var list drainedReplicaList
-	if codec.Decode(c.store.getLog().GetValue(drainedReplicasKey), &list) != nil {
+	if codec.Decode(c.store.GetLog().GetValue(drainedReplicasKey), &list) != nil {
 		return nil
 	}
 	return list.Replicas
@@ -94,27 +95,27 @@ func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery
 
 // preserveUndrainedReplica stops a replica of a removed shard, and keeps its data unless its own log has passed all keys on.
 // It has either missed those moves, or a fork of the catalog has removed a shard that still has keys.
-func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
+func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record raftstore.ReplicaRecord) error {
 	var members []domain.ReplicaID
-	var applied historyPoint
+	var applied raftstore.HistoryPoint
 	if group := c.groups.FindGroup(record.Shard); group != nil {
 		if point, isRead := group.readHistoryPoint(task); isRead {
-			members, applied = group.getAppliedState().listMembers(), point
+			members, applied = group.GetAppliedState().ListMembers(), point
 		}
 	}
 	c.groups.stopReplicaForDeletion(task, record.Shard)
-	task.Wait(c.store.addCallback) // The stopped group's last writes may include a snapshot.
-	c.store.waitForRetiredDatabases(task, record.ID)
-	record = *c.store.findReplica(record.Shard)
-	log := c.store.describeLog(record.ID, nil)
+	task.Wait(c.store.AddCallback) // The stopped group's last writes may include a snapshot.
+	c.store.WaitForRetiredDatabases(task, record.ID)
+	record = *c.store.FindReplica(record.Shard)
+	log := c.store.DescribeLog(record.ID, nil)
 	if log.LastIndex == 0 {
 		return nil
 	}
-	name, last, isDrained := fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), historyPoint{Index: log.LastIndex, Term: log.LastTerm}, false
+	name, last, isDrained := fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), raftstore.HistoryPoint{Index: log.LastIndex, Term: log.LastTerm}, false
 	if applied.Term == last.Term {
 		last.TermChecksum = applied.TermChecksum
 	}
-	err := c.forkArchiver.preserveReplica(task, record, name, func(machine DetachedMachine) bool {
+	err := c.forkArchiver.preserveReplica(task, record, name, func(machine raftstore.DetachedMachine) bool {
 		isDrained = !machine.HasStoredSpans()
 		return !isDrained
 	})
@@ -126,7 +127,7 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 	case isDrained:
 		earlier := c.listDrainedReplicas()
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
-		c.store.addValue(drainedReplicasKey, codec.Append(nil, &list))
+		c.store.AddValue(drainedReplicasKey, codec.Append(nil, &list))
 	default:
 		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
 		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
@@ -144,7 +145,7 @@ func (c *reconciler) deleteIfDrained(task *eventloop.Task, name string, query *d
 			}
 			var err error
 			task.RunInBackground(func() {
-				err = errors.Join(c.store.files.fs.RemoveAll(c.store.files.fs.PathJoin(c.store.files.directory, name)), c.store.files.syncDirectory(c.store.files.directory))
+				err = errors.Join(c.store.Files.FS.RemoveAll(c.store.Files.FS.PathJoin(c.store.Files.Directory, name)), c.store.Files.SyncDirectory(c.store.Files.Directory))
 			})
 			c.loop.Logger.Info("deleted the kept data of a removed shard, whose keys another replica has passed on", "directory", name, "error", err)
 			return

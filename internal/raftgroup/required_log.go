@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // requiredLogsKey holds RequiredLogs as JSON. Only a recovery of the catalog writes it.
@@ -23,13 +24,13 @@ func (l RequiredLogs) ForbidElections(shard domain.ShardID) {
 }
 
 // storeRequiredLogs adds logs to the next log write of store.
-func storeRequiredLogs(store *diskStore, logs RequiredLogs) {
+func storeRequiredLogs(store *raftstore.Store, logs RequiredLogs) {
 	encoded, _ := json.Marshal(logs) // numbers always encode
-	store.addValue(requiredLogsKey, encoded)
+	store.AddValue(requiredLogsKey, encoded)
 }
 
 // readRequiredLogs returns the durable requirements of store.
-func readRequiredLogs(store *diskStore) (logs RequiredLogs, err error) {
+func readRequiredLogs(store *raftstore.Store) (logs RequiredLogs, err error) {
 	if data := store.GetValue(requiredLogsKey); data != nil {
 		err = json.Unmarshal(data, &logs)
 	}
@@ -38,14 +39,14 @@ func readRequiredLogs(store *diskStore) (logs RequiredLogs, err error) {
 
 func (g *Group) hasRequiredLog() bool {
 	logs, err := readRequiredLogs(g.store)
-	return err == nil && wire.CompareLogs(g.store.describeLog(g.ID, nil), logs[g.Shard]) >= 0
+	return err == nil && wire.CompareLogs(g.store.DescribeLog(g.ID, nil), logs[g.Shard]) >= 0
 }
 
 // isSuspectWithRequiredLog reports whether the log ends at its requirement, and the replica cannot campaign before all voters have answered.
 func (g *Group) isSuspectWithRequiredLog() bool {
 	logs, _ := readRequiredLogs(g.store) // hasRequiredLog handles the error.
 	required, isRequired := logs[g.Shard]
-	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.store.describeLog(g.ID, nil), required) == 0
+	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.store.DescribeLog(g.ID, nil), required) == 0
 }
 
 // checkRequiredLog reports whether the replica may receive message. Without its required log it wins no pre-vote.

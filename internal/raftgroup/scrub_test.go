@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -20,7 +21,7 @@ func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
 		"empty manifest": func(t *testing.T, n *testNode) { editFile(t, n, "MANIFEST-*", func([]byte) []byte { return nil }) },
 		"manifest without its last flush": func(t *testing.T, n *testNode) {
 			length := sumFileSizes(n.disk, n.findDatabaseFile(t, "MANIFEST-*"))
-			require.NoError(t, n.getGroup().getDatabase().db.Flush())
+			require.NoError(t, n.getGroup().GetDatabase().DB.Flush())
 			editFile(t, n, "MANIFEST-*", func(contents []byte) []byte { return contents[:length] })
 		},
 		"altered options": func(t *testing.T, n *testNode) {
@@ -33,7 +34,7 @@ func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
 			require.NoError(t, n.disk.Rename(marker, marker+"9"))
 		},
 		"owner file of another replica": func(t *testing.T, n *testNode) {
-			owner := n.findDatabaseFile(t, ownerPrefix+"*")
+			owner := n.findDatabaseFile(t, raftstore.OwnerPrefix+"*")
 			require.NoError(t, n.disk.Rename(owner, owner+"9"))
 		},
 	} {
@@ -49,7 +50,7 @@ func TestFlushIntoAMissingDirectoryStartsARebuild(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	victim, flushed := followers[0], make(chan error, 1)
 	require.NoError(t, victim.disk.RemoveAll(path.Dir(victim.findDatabaseFile(t, "MANIFEST-*"))))
-	go func() { flushed <- victim.getGroup().getDatabase().db.Flush() }()
+	go func() { flushed <- victim.getGroup().GetDatabase().DB.Flush() }()
 	require.Eventually(t, func() bool { return len(flushed) > 0 }, 30*time.Second, time.Millisecond, "the flush has not returned")
 	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
 }

@@ -7,26 +7,28 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
 // snapshotReceiver is the follower's side of a snapshot.
 type snapshotReceiver struct {
 	loop    *eventloop.Loop
 	core    *raftCore
-	store   *diskStore
-	fetcher *snapshotFetcher
+	store   *raftstore.Store
+	fetcher *snapshot.Fetcher
 	group   interface {
 		processReady()
 		hasApplicableEntries() bool
-		replaceMachine(installed *database)
+		replaceMachine(installed *raftstore.Database)
 	}
-	checkStagedHistory func(task *eventloop.Task, staged *database) bool
+	checkStagedHistory func(task *eventloop.Task, staged *raftstore.Database) bool
 
 	// fetchTerm is the term of the leader from which fetchTask copies.
 	fetchTerm uint64
 	fetchTask *eventloop.Task
 	// staged is the fetched database between Step and the Ready that installs it.
-	staged *database
+	staged *raftstore.Database
 	// isInstalling is true from that Ready until the machine has been replaced.
 	isInstalling   bool
 	lastGeneration uint64
@@ -40,15 +42,15 @@ func (r *snapshotReceiver) startFetch(leader domain.ReplicaID, term uint64) {
 	r.fetchTask.Cancel()
 	r.fetchTerm = term
 	r.fetchTask = r.loop.StartTask(func(task *eventloop.Task) {
-		r.lastGeneration = max(r.lastGeneration, r.core.database.record.Generation) + 1
+		r.lastGeneration = max(r.lastGeneration, r.core.database.Record.Generation) + 1
 		defer func() {
 			r.fetchTask = nil
 			if r.staged != nil {
-				r.store.retireDatabase(r.staged, retention{shouldDelete: true})
+				r.store.RetireDatabase(r.staged, raftstore.Retention{ShouldDelete: true})
 				r.staged = nil
 			}
 		}()
-		r.staged = r.fetcher.fetchSnapshot(task, replicaRecord{Shard: r.core.Shard, ID: r.core.ID, Generation: r.lastGeneration}, leader, term)
+		r.staged = r.fetcher.FetchSnapshot(task, raftstore.ReplicaRecord{Shard: r.core.Shard, ID: r.core.ID, Generation: r.lastGeneration}, leader, term)
 		if r.staged != nil && r.checkStagedHistory(task, r.staged) {
 			r.presentSnapshot(task)
 		}
@@ -66,7 +68,7 @@ func (r *snapshotReceiver) presentSnapshot(task *eventloop.Task) {
 	}
 	r.core.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(r.core.leader)), To: new(uint64(r.core.ID)), Term: new(r.core.GetTerm()),
-		Snapshot: r.staged.flushed.buildSnapshot(),
+		Snapshot: r.staged.Flushed.BuildSnapshot(),
 	})
 	r.group.processReady()
 	r.isInstalling = r.staged == nil
@@ -74,16 +76,16 @@ func (r *snapshotReceiver) presentSnapshot(task *eventloop.Task) {
 
 func (r *snapshotReceiver) cancelFetch() { r.fetchTask.Cancel() }
 
-func (r *snapshotReceiver) takeStagedDatabase() (staged *database) {
+func (r *snapshotReceiver) takeStagedDatabase() (staged *raftstore.Database) {
 	staged, r.staged = r.staged, nil
 	return staged
 }
 
 // installSnapshot switches to the fetched database, once the manifest that names it is durable.
-func (r *snapshotReceiver) installSnapshot(installed *database) {
+func (r *snapshotReceiver) installSnapshot(installed *raftstore.Database) {
 	if r.isInstalling = false; r.core.isStopped {
 		// The next start deletes whichever generation the manifest does not name.
-		r.store.retireDatabase(installed, retention{})
+		r.store.RetireDatabase(installed, raftstore.Retention{})
 		return
 	}
 	r.group.replaceMachine(installed)

@@ -11,19 +11,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
-
-func TestConcurrentSnapshotsShareTwiceTheRateOfOne(t *testing.T) {
-	const chunkBytes, chunkCount = 1 << 20, 100
-	w := world.New(1)
-	defer w.Close()
-	fetcher := &snapshotFetcher{loop: w.StartNode(1).Loop, bytesPerSecond: chunkBytes}
-	startTime := fetcher.chargeSnapshotBytes(chunkBytes)
-	for count := 1; count < chunkCount; count++ {
-		require.Equal(t, startTime+time.Duration(count)*time.Second/2, fetcher.chargeSnapshotBytes(chunkBytes))
-	}
-}
 
 // startClusterWithLaggingNode returns an isolated follower that needs a snapshot of about 40 chunks to reach index.
 func startClusterWithLaggingNode(t *testing.T) (c *testCluster, lagging *testNode, index uint64) {
@@ -42,7 +32,7 @@ func TestLostChunksDelayASnapshotOnlyBriefly(t *testing.T) {
 	c, lagging, index := startClusterWithLaggingNode(t)
 	replyCount := 0
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		if _, isChunk := message.(*chunkReply); isChunk {
+		if _, isChunk := message.(*snapshot.ChunkReply); isChunk {
 			replyCount++
 			return replyCount%6 != 0
 		}
@@ -57,7 +47,7 @@ func TestSnapshotSurvivesChunksThatSuddenlyTakeSeconds(t *testing.T) {
 	replyCount := 0
 	c.Filter = nil
 	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
-		if _, isChunk := message.(*chunkReply); isChunk {
+		if _, isChunk := message.(*snapshot.ChunkReply); isChunk {
 			if replyCount++; replyCount > 35 {
 				return 7 * time.Second
 			}
@@ -72,7 +62,7 @@ func TestSnapshotSurvivesAWriteThatOutlastsTheTransferTimeout(t *testing.T) {
 	c, lagging, index := startClusterWithLaggingNode(t)
 	chunkCount, transfers := 0, map[uint64]bool{}
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		if request, ok := message.(*chunkRequest); ok && len(request.Cursor) > 0 {
+		if request, ok := message.(*snapshot.ChunkRequest); ok && len(request.Cursor) > 0 {
 			if chunkCount, transfers[request.Transfer] = chunkCount+1, true; chunkCount == 10 {
 				lagging.WorkStallRate = 1
 			}
@@ -80,7 +70,7 @@ func TestSnapshotSurvivesAWriteThatOutlastsTheTransferTimeout(t *testing.T) {
 		return true
 	}
 	c.waitUntil("the disk stalls", func() bool { return lagging.WorkStallRate > 0 })
-	c.RunFor(2 * transferTimeout)
+	c.RunFor(2 * snapshot.TransferTimeout)
 	lagging.WorkStallRate = 0
 	lagging.ResumeWork()
 	c.waitUntilApplied(lagging, index)
@@ -145,7 +135,7 @@ func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
 	require.Zero(t, writeEntries(2*time.Second))
 	c.RunFor(tickInterval)
 	require.Equal(t, leader.readState(t), follower.readState(t))
-	_, err := leader.disk.Stat(leader.getGroup().truncator.retained.path)
+	_, err := leader.disk.Stat(leader.getGroup().truncator.retained.Path)
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
@@ -154,13 +144,13 @@ func TestSnapshotConvergesAfterAnotherFileHasTakenTheSpaceOfItsLog(t *testing.T)
 	const filePath = testDirectory + "/output"
 	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
 	retained := leader.getGroup().truncator.retained
-	for retained.getSize() < 800<<10 {
+	for retained.GetSize() < 800<<10 {
 		writeEntries(tickInterval)
 		require.Less(t, c.GetTime(), time.Minute)
 	}
 	require.NoError(t, world.EditFile(leader.disk, filePath, func([]byte) []byte { return make([]byte, 1500<<10) }))
 	writeEntries(2 * maintenanceInterval)
-	require.Nil(t, retained.log, "the log stays in the reserve of the disk")
+	require.False(t, retained.HasCopy(), "the log stays in the reserve of the disk")
 	require.NoError(t, leader.disk.Remove(filePath))
 	writeEntries(25 * time.Second)
 	require.Greater(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
@@ -172,9 +162,9 @@ func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
 		require.Less(t, c.GetTime(), time.Minute)
 	}
 	follower.WorkStallRate = 1
-	writeEntries(transferTimeout + keepaliveInterval + 2*maintenanceInterval)
+	writeEntries(snapshot.TransferTimeout + snapshot.KeepaliveInterval + 2*maintenanceInterval)
 	require.Zero(t, writeEntries(5*time.Second))
-	require.Nil(t, leader.getGroup().truncator.retained.log)
+	require.False(t, leader.getGroup().truncator.retained.HasCopy())
 }
 
 // The entries of moves, imports and range deletes bypass ShouldDelayWrites.
@@ -182,7 +172,7 @@ func TestKnownIssueUndelayedEntriesCostAFurtherSnapshot(t *testing.T) {
 	c, leader, _, _ := startRepeatedSnapshot(t)
 	transfers := map[uint64]bool{}
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		if request, ok := message.(*chunkRequest); ok && len(request.Cursor) > 0 {
+		if request, ok := message.(*snapshot.ChunkRequest); ok && len(request.Cursor) > 0 {
 			transfers[request.Transfer] = true
 		}
 		return true

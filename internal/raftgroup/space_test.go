@@ -14,6 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -52,7 +54,7 @@ func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
 }
 
 func (n *testNode) isWaitingForSpace() bool {
-	return n.host.store.alarms.isActive(testShard, cluster.AlarmNoSpace)
+	return n.host.store.Alarms.IsActive(testShard, cluster.AlarmNoSpace)
 }
 
 // commitRandomBytes takes a tick for each entry of 64 KiB.
@@ -87,7 +89,7 @@ func TestSnapshotWaitsUntilItFits(t *testing.T) {
 			require.True(t, outdated.Loop.IsVersionActive(codec.Version5))
 			getFreeBytes := outdated.setFreeBytes(600 << 10)
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-				if reply, ok := message.(*chunkReply); ok && !isSizeKnown {
+				if reply, ok := message.(*snapshot.ChunkReply); ok && !isSizeKnown {
 					reply.TotalBytes = 0
 				}
 				return true
@@ -103,12 +105,12 @@ func TestSnapshotWaitsUntilItFits(t *testing.T) {
 
 func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
 	c, outdated, other, index := startClusterWithOutdatedNode(t)
-	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().getDatabase()
+	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().GetDatabase()
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 		_, isQuery := message.(*deletionQuery)
 		return !isQuery || to != other.id
 	}
-	require.False(t, c.RunUntil(testTimeout, oldDatabase.isRetired))
+	require.False(t, c.RunUntil(testTimeout, oldDatabase.IsRetired))
 	c.Filter = nil
 	c.waitUntil("the replica has caught up", func() bool {
 		require.Positive(t, getFreeBytes())
@@ -122,19 +124,19 @@ func TestFullNodeDeletesADatabaseOnlyIfTheLeadersIsSmaller(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 1<<20)
 	c.RunFor(5 * maintenanceInterval)
-	oldDatabase := followers[0].getGroup().getDatabase()
-	require.NoError(t, oldDatabase.db.Flush())
+	oldDatabase := followers[0].getGroup().GetDatabase()
+	require.NoError(t, oldDatabase.DB.Flush())
 	followers[0].setFreeBytes(300 << 10)
 	c.RunFor(2 * maintenanceInterval)
 	c.commitEntry(leader, []byte("x"))
-	require.False(t, c.RunUntil(testTimeout, oldDatabase.isRetired))
+	require.False(t, c.RunUntil(testTimeout, oldDatabase.IsRetired))
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		if reply, ok := message.(*chunkReply); ok {
+		if reply, ok := message.(*snapshot.ChunkReply); ok {
 			reply.TotalBytes /= 2
 		}
 		return true
 	}
-	c.waitUntil("the database is deleted", oldDatabase.isRetired)
+	c.waitUntil("the database is deleted", oldDatabase.IsRetired)
 }
 
 func TestSilentReplicaDoesNotCountAsFreeSpace(t *testing.T) {
@@ -186,7 +188,7 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.store.getLog().GetSize(), int64((laggingLogFactor+5)*maxLogBytes))
+				require.Less(t, victim.host.store.GetLog().GetSize(), int64((raftstore.LaggingLogFactor+5)*maxLogBytes))
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)
@@ -227,9 +229,9 @@ func TestFollowerStoresNoMoreUnappliedEntriesThanItCanApply(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	getFreeBytes, budget := followers[0].setFreeBytes(2500<<10), followers[0].getGroup().applier.budget
 	c.RunFor(2 * maintenanceInterval)
-	budget.usedBytes += budget.limits.ApplyBytes
+	require.True(t, budget.TryAcquireBytes(leader.Loop.Tuning.Replication.ApplyBytes, nil))
 	initialBytes := getFreeBytes()
-	c.commitEntry(leader, make([]byte, 2*budget.limits.SmallBatchBytes))
+	c.commitEntry(leader, make([]byte, 2*leader.Loop.Tuning.Replication.SmallBatchBytes))
 	c.commitRandomBytes(leader, 2<<20)
 	require.Greater(t, getFreeBytes(), initialBytes*2/3)
 }
@@ -250,8 +252,8 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].setFreeBytes(4 << 20)
 	c.RunFor(2 * maintenanceInterval)
-	followers[0].host.store.space.unmeasuredBytes += smallDiskBytes
-	followers[0].host.store.space.isMeasuring = true
+	followers[0].host.store.Space.UnmeasuredBytes += smallDiskBytes
+	followers[0].host.store.Space.IsMeasuring = true
 	index := c.commitRandomBytes(leader, backlogBytes)
 	sentBytes := 0
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
@@ -265,7 +267,7 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	require.Less(t, followers[0].getGroup().GetAppliedIndex(), index)
-	c.Filter, followers[0].host.store.space.isMeasuring = nil, false
+	c.Filter, followers[0].host.store.Space.IsMeasuring = nil, false
 	followers[0].setFreeBytes(4 * smallDiskBytes)
 	c.waitUntilApplied(followers[0], index)
 }
@@ -289,7 +291,7 @@ func TestReplicaAbandonsACompactionThatDoesNotFit(t *testing.T) {
 		return &engine.Options{DisableAutomaticCompactions: true}
 	}})
 	leader, _ := c.waitForLeader(c.nodes)
-	db := leader.getGroup().getDatabase().db
+	db := leader.getGroup().GetDatabase().DB
 	for range 2 {
 		c.commitRandomBytes(leader, 1<<20)
 		require.NoError(t, db.Flush())

@@ -46,8 +46,8 @@ func TestWinnerThatWaitsForTheApplyBudgetPassesItsLeadershipOn(t *testing.T) {
 	c.RunFor(time.Second)
 	waiting := followers[0]
 	budget := waiting.getGroup().applier.budget
-	budget.usedBytes += budget.limits.ApplyBytes // The stalled batches of other groups hold it.
-	c.commitEntry(leader, make([]byte, 2*budget.limits.SmallBatchBytes))
+	require.True(t, budget.TryAcquireBytes(leader.Loop.Tuning.Replication.ApplyBytes, nil)) // The stalled batches of other groups hold it.
+	c.commitEntry(leader, make([]byte, 2*leader.Loop.Tuning.Replication.SmallBatchBytes))
 	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(waiting.id) })
 	c.waitUntil("the waiting replica wins", func() bool { return waiting.getGroup().isRaftLeader && !leader.isLeader() })
 	c.waitForLeader(c.nodes)

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 )
 
 // Statistics are the gauges and counters of a Host.
@@ -17,7 +18,7 @@ type Statistics struct {
 	LogWrites   measure.Histogram
 	LogWriteAge time.Duration
 	Groups      []GroupStatistics
-	Scrub       ScrubStatistics
+	Scrub       integrity.ScrubStatistics
 	Alarms      []cluster.Alarm
 }
 
@@ -32,16 +33,16 @@ type GroupStatistics struct {
 func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
-		DiskBytes: uint64(h.store.space.getUsage().TotalBytes), AvailableBytes: uint64(h.store.space.getUsage().FreeBytes),
-		LogWrites: h.store.getWriteDurations(), LogWriteAge: h.store.getWriteAge(), Scrub: h.groups.getScrubber().GetStatistics(), Alarms: h.ListAlarms(),
+		DiskBytes: uint64(h.store.Space.GetUsage().TotalBytes), AvailableBytes: uint64(h.store.Space.GetUsage().FreeBytes),
+		LogWrites: h.store.GetWriteDurations(), LogWriteAge: h.store.GetWriteAge(), Scrub: h.groups.getScrubber().GetStatistics(), Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.
-		statistics.LogBytes = h.store.getLog().GetSize()
+		statistics.LogBytes = h.store.GetLog().GetSize()
 	}
 	for _, g := range h.groups.listActiveGroups() {
 		statistics.Groups = append(statistics.Groups, GroupStatistics{
 			Shard: g.Shard, IsLeader: g.IsLeader(), HasLeader: g.GetLeader() != 0,
-			Term: g.GetTerm(), AppliedIndex: g.getAppliedState().Index, UnappliedCount: g.GetUnappliedCount(),
+			Term: g.GetTerm(), AppliedIndex: g.GetAppliedState().Index, UnappliedCount: g.GetUnappliedCount(),
 		})
 	}
 	return statistics

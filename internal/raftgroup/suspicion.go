@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -52,9 +53,9 @@ func (m *suspicionRecord) getWitnessState() witness.State {
 	return witness.StateWiped
 }
 
-// suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
+// rollbackState keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
 // witness knows of: it is a copy, it is behind the BootRecord, or its last log record was damaged.
-type suspicion struct {
+type rollbackState struct {
 	suspicionRecord
 	witness *witness.Service
 	// storeRecord adds the record to the next log write.
@@ -71,7 +72,7 @@ type suspicion struct {
 }
 
 // suspectDisk makes all replicas suspect.
-func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
+func (s *rollbackState) suspectDisk(id string, replicas []raftstore.ReplicaRecord) {
 	s.suspicionRecord = suspicionRecord{ID: id, LacksMarks: true, MayLackReplicas: true}
 	if failpoint.IsEnabled("copy-votes-at-once") {
 		replicas = nil
@@ -81,9 +82,9 @@ func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
 	}
 }
 
-func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
+func (s *rollbackState) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
 
-func (s *suspicion) createGuards() {
+func (s *rollbackState) createGuards() {
 	s.guards = map[domain.ReplicaID]*voteGuard{}
 	for _, id := range s.Replicas {
 		s.guards[id] = newVoteGuard()
@@ -91,13 +92,13 @@ func (s *suspicion) createGuards() {
 }
 
 // clearAll removes all guards. The next storeRecord makes that durable.
-func (s *suspicion) clearAll() {
+func (s *rollbackState) clearAll() {
 	s.suspicionRecord = suspicionRecord{}
 	s.createGuards()
 }
 
 // noteCreatedReplica must precede the log write that creates the replica.
-func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
+func (s *rollbackState) noteCreatedReplica(record raftstore.ReplicaRecord, isFounder bool) {
 	if record.Shard == domain.CatalogShard {
 		s.witness.NoteCatalogReplica(isFounder)
 	}
@@ -108,14 +109,14 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 }
 
 // suspectReplica returns a new guard for the replica id, which has none. The AcceptedCopyID of this start does not remove that guard.
-func (s *suspicion) suspectReplica(id domain.ReplicaID) *voteGuard {
+func (s *rollbackState) suspectReplica(id domain.ReplicaID) *voteGuard {
 	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, witness.ComputeID(s.startID, "replica", id)), append(s.Replicas, id), newVoteGuard()
 	s.storeRecord()
 	return s.guards[id]
 }
 
 // noteReconciledState takes a catalog version of which the disk has all replicas.
-func (s *suspicion) noteReconciledState(version uint64) {
+func (s *rollbackState) noteReconciledState(version uint64) {
 	if s.MayLackReplicas && s.catalogVersion != nil && version >= *s.catalogVersion {
 		s.MayLackReplicas = false
 		s.storeRecord()
@@ -134,7 +135,7 @@ func (h *Host) fetchCatalogVersion(task *eventloop.Task) {
 }
 
 // clearReplica takes a replica that has caught up or has been deleted.
-func (s *suspicion) clearReplica(id domain.ReplicaID) {
+func (s *rollbackState) clearReplica(id domain.ReplicaID) {
 	if s.guards[id] != nil {
 		delete(s.guards, id)
 		s.Replicas = slices.DeleteFunc(s.Replicas, func(other domain.ReplicaID) bool { return other == id })
@@ -143,12 +144,12 @@ func (s *suspicion) clearReplica(id domain.ReplicaID) {
 }
 
 // openSuspicion completes the stored record with the evidence against the disk that has just been opened.
-func (h *Host) openSuspicion(record diskRecord) error {
-	id, err := h.store.copyDetector.inspectMarkers(h.store.getLog().GetValue(markerKey), record.Sequence)
+func (h *Host) openSuspicion(record raftstore.DiskRecord) error {
+	id, err := h.store.CopyDetector.InspectMarkers(h.store.GetLog().GetValue(raftstore.MarkerKey), record.Sequence)
 	if err != nil {
 		return err
 	}
-	if h.store.getLog().GetValue(wal.LostTailKey) != nil {
+	if h.store.GetLog().GetValue(wal.LostTailKey) != nil {
 		id = witness.ComputeID(id, record)
 	}
 	bootID, bootSequence := "", uint64(0)
@@ -162,8 +163,8 @@ func (h *Host) openSuspicion(record diskRecord) error {
 	// The last process may have ended between a log write and its record. A lower record has missed a process.
 	h.suspicion.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
 	if id != "" {
-		h.suspicion.suspectDisk(id, h.store.listReplicas())
-	} else if h.store.getLog().GetValue(suspicionKey) == nil && len(h.store.listReplicas()) == 0 {
+		h.suspicion.suspectDisk(id, h.store.ListReplicas())
+	} else if h.store.GetLog().GetValue(suspicionKey) == nil && len(h.store.ListReplicas()) == 0 {
 		h.suspicion.LacksMarks = true // The disk may have been wiped.
 	}
 	h.suspicion.createGuards()
@@ -175,7 +176,7 @@ func (h *Host) openSuspicion(record diskRecord) error {
 		disk.AcceptanceID = h.suspicion.ID
 	}
 	if err := h.witness.OpenDisk(disk); err != nil {
-		return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
+		return fmt.Errorf("%w in %q: %w", raftstore.ErrUnsupportedData, h.options.Directory, err)
 	}
 	return nil
 }
@@ -184,14 +185,14 @@ func (h *Host) openSuspicion(record diskRecord) error {
 func (h *Host) storeSuspicion() {
 	flags := witnessStates[h.witness.GetState()]
 	h.suspicion.LacksMarks, h.suspicion.IsNewWitness = flags[0], flags[1]
-	h.store.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
-	h.store.copyDetector.identity = h.store.copyDetector.currentIdentity // It replaces an identity in the form of v0.3.0.
-	if value := h.store.copyDetector.encodeRecord(""); value != nil {
-		h.store.addValue(markerKey, value)
+	h.store.AddValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
+	h.store.CopyDetector.Identity = h.store.CopyDetector.CurrentIdentity // It replaces an identity in the form of v0.3.0.
+	if value := h.store.CopyDetector.EncodeRecord(""); value != nil {
+		h.store.AddValue(raftstore.MarkerKey, value)
 	}
 	h.suspicion.unwrittenCount++
-	h.store.addCallback(func() { h.suspicion.unwrittenCount-- })
+	h.store.AddCallback(func() { h.suspicion.unwrittenCount-- })
 }
 
 // findGuard returns the guard of the replica id, or nil.
-func (s *suspicion) findGuard(id domain.ReplicaID) *voteGuard { return s.guards[id] }
+func (s *rollbackState) findGuard(id domain.ReplicaID) *voteGuard { return s.guards[id] }

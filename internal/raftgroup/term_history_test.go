@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t *testing.T) {
@@ -18,10 +20,10 @@ func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t 
 		index := c.commitEntry(leader, []byte("missed"))
 		c.waitUntilApplied(followers[1], index)
 		for _, node := range c.nodes {
-			db := node.getGroup().getDatabase().db
+			db := node.getGroup().GetDatabase().DB
 			if isLegacy {
 				batch := db.NewBatch()
-				batch.DeleteRange(encodeTermKey(0), []byte(termKeyPrefix+"\xff"))
+				batch.DeleteRange(raftstore.EncodeTermKey(0), []byte(raftstore.TermKeyPrefix+"\xff"))
 				require.NoError(t, errors.Join(batch.Commit(), batch.Close()))
 			}
 			require.NoError(t, db.Flush())
@@ -33,6 +35,6 @@ func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t 
 		}
 		c.Filter = nil
 		c.waitUntilApplied(lagging, index)
-		require.Equal(t, isLegacy, lagging.getGroup().getDatabase().record.Generation > 0)
+		require.Equal(t, isLegacy, lagging.getGroup().GetDatabase().Record.Generation > 0)
 	}
 }

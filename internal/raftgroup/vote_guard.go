@@ -29,7 +29,7 @@ type voteGuard struct {
 	hasBounds bool
 }
 
-// positionReply answers a suspect replica, inside a chunkReply. See voteGuard.
+// positionReply answers a suspect replica, inside a snapshot.ChunkReply. See voteGuard.
 type positionReply struct {
 	Term uint64
 	// Last is the end of the sender's log.

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -70,10 +71,10 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 		if id == d.core.ID {
 			continue
 		}
-		query := &chunkRequest{peerHeader: d.outbox.newPeerHeader(0, 0), Transfer: uint64(id)}
+		query := &snapshot.ChunkRequest{PeerHeader: d.outbox.newPeerHeader(0, 0), Transfer: uint64(id)}
 		d.loop.Call(id.GetNode(), query, positionQueryTimeout, func(message wire.Message, _ error) {
 			var answer positionReply
-			if reply, ok := message.(*chunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
+			if reply, ok := message.(*snapshot.ChunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
 				guard.addAnswer(id, &answer)
 			}
 		})
@@ -86,14 +87,16 @@ func (d *voteGuardDriver) buildPositionReply() *positionReply {
 
 // handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
 // A query is no contact, since its sender takes no part in the group yet.
-func (s *groupSet) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
+func (s *groupSet) handlePositionQuery(caller eventloop.Caller, query *snapshot.ChunkRequest) {
 	query.To = domain.ReplicaID(query.Transfer)
-	if group := s.findRecipient(&query.peerHeader); group != nil {
+	if group := s.findRecipient(&query.PeerHeader); group != nil {
 		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
-		group.guardDriver.answerPositionQuery(func(reply *positionReply) { s.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
+		group.guardDriver.answerPositionQuery(func(reply *positionReply) {
+			s.loop.Reply(caller, &snapshot.ChunkReply{Batch: codec.Append(nil, reply)})
+		})
 	} else if s.owner.isDiskVerified() {
 		// All peers of a damaged replica may be waiting for its answer, and then send no pre-votes.
-		s.rebuilder.offerPeer(query.peerHeader, 0)
+		s.rebuilder.OfferPeer(query.PeerHeader, 0)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -71,7 +73,7 @@ func (c *copiedCluster) requireNoLeader() {
 func (c *copiedCluster) requireEntryOnAllReplicas() {
 	for _, node := range c.nodes {
 		c.waitUntilApplied(node, c.index)
-		value, err := engine.ReadValue(node.getGroup().getDatabase().db, fmt.Appendf(nil, "%010d", c.index))
+		value, err := engine.ReadValue(node.getGroup().GetDatabase().DB, fmt.Appendf(nil, "%010d", c.index))
 		require.NoError(c.t, err)
 		require.Equal(c.t, unwitnessedEntry, string(value))
 	}
@@ -92,7 +94,7 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 			c.restartOnCopy(c.copied, c.copied.copyDisk())
 		},
 		"damaged last record": func(c *copiedCluster) {
-			log, err := wal.Open(c.oldDisk, c.copied.host.store.files.getStorePath(logName), c.options.WAL)
+			log, err := wal.Open(c.oldDisk, c.copied.host.store.Files.GetStorePath(raftstore.LogName), c.options.WAL)
 			require.NoError(c.t, err)
 			require.NoError(c.t, log.Write(wal.Batch{Values: map[string][]byte{wal.LostTailKey: []byte("damaged")}}))
 			require.NoError(c.t, log.Close())
@@ -130,7 +132,7 @@ func TestWaitingReplicaIsInactiveToItsLeader(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	id := followers[0].getGroup().ID
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isAnswer := message.(*chunkReply)
+		_, isAnswer := message.(*snapshot.ChunkReply)
 		return !isAnswer
 	}
 	c.restartOnCopy(followers[0], followers[0].copyDisk())
@@ -194,10 +196,10 @@ func (c *testCluster) commitMembershipChange(leader *testNode, id domain.Replica
 func promoteAbsentLearner(c *testCluster, leader, follower *testNode) {
 	id := follower.getGroup().ID
 	c.waitUntilApplied(follower, c.commitMembershipChange(leader, id, raftpb.ConfChangeAddLearnerNode))
-	require.Contains(c.t, follower.getGroup().getAppliedState().Learners, id)
+	require.Contains(c.t, follower.getGroup().GetAppliedState().Learners, id)
 	follower.Crash()
 	c.commitMembershipChange(leader, id, raftpb.ConfChangeAddNode)
-	require.Contains(c.t, leader.getGroup().getAppliedState().Voters, id)
+	require.Contains(c.t, leader.getGroup().GetAppliedState().Voters, id)
 }
 
 func TestCopiesOfAllNodesElectALeader(t *testing.T) {

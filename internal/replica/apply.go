@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -93,13 +93,13 @@ func (a *applier) loadState(db *engine.DB, seed []byte) error {
 		err = codec.Decode(ownershipData, &a.state.ownership)
 	}
 	if a.state.Format != formatVersion {
-		return fmt.Errorf("%w: shard state has format %d, expected %d", raftgroup.ErrUnsupportedData, a.state.Format, formatVersion)
+		return fmt.Errorf("%w: shard state has format %d, expected %d", raftstore.ErrUnsupportedData, a.state.Format, formatVersion)
 	}
 	a.releaseCount.Store(a.state.ReleaseCount)
 	return err
 }
 
-func (a *applier) applyEntry(batch *engine.Batch, input raftgroup.Entry) (*applyResult, error) {
+func (a *applier) applyEntry(batch *engine.Batch, input raftstore.Entry) (*applyResult, error) {
 	entry := logEntry{command: &a.writes}
 	if err := codec.Decode(input.Data, &entry); err != nil {
 		return nil, err

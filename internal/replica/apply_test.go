@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -36,7 +36,7 @@ func newTestApplier(t *testing.T) *testApplier {
 
 func (a *testApplier) applyCommand(body command) *applyResult {
 	batch := a.db.NewBatch()
-	result, err := a.applyEntry(batch, raftgroup.Entry{Data: codec.Append(nil, &logEntry{command: body})})
+	result, err := a.applyEntry(batch, raftstore.Entry{Data: codec.Append(nil, &logEntry{command: body})})
 	require.NoError(a.t, err)
 	require.NoError(a.t, batch.Close())
 	return result
@@ -115,9 +115,9 @@ func TestReleaseRequiresAFence(t *testing.T) {
 func TestUnknownFormatsAreUnsupported(t *testing.T) {
 	a := newTestApplier(t)
 	for _, entry := range [][]byte{{formatVersion + 1, kindWrites, 0, 0}, {formatVersion, 100, 0}} {
-		_, err := a.applyEntry(a.db.NewBatch(), raftgroup.Entry{Data: entry})
-		require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
+		_, err := a.applyEntry(a.db.NewBatch(), raftstore.Entry{Data: entry})
+		require.ErrorIs(t, err, raftstore.ErrUnsupportedData)
 	}
 	require.NoError(t, a.db.Set(ownershipKey, codec.Append(nil, &ownership{Format: formatVersion + 1})))
-	require.ErrorIs(t, new(applier).loadState(a.db, nil), raftgroup.ErrUnsupportedData)
+	require.ErrorIs(t, new(applier).loadState(a.db, nil), raftstore.ErrUnsupportedData)
 }

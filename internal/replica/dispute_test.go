@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -166,7 +166,7 @@ func TestFeedOfADisputedReplicaEndsBelowTheEntryThatItOmits(t *testing.T) {
 	require.NotEmpty(t, r.feeds)
 	result := &applyResult{state: r.state}
 	result.state.LastRevision = revision + 1000
-	follower.Run(func() { r.OnApplied(raftgroup.Entry{}, result) })
+	follower.Run(func() { r.OnApplied(raftstore.Entry{}, result) })
 	c.RunFor(tickInterval)
 	for _, update := range c.updates {
 		require.Less(t, update.Through, result.state.LastRevision)

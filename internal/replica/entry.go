@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
@@ -61,7 +61,7 @@ func (e *logEntry) Code(c *codec.Codec) {
 			e.command = newCommand(kind)
 		}
 		if e.command == nil || format != formatVersion {
-			c.SetError(fmt.Errorf("%w: log entry of format %d and kind %d", raftgroup.ErrUnsupportedData, format, kind))
+			c.SetError(fmt.Errorf("%w: log entry of format %d and kind %d", raftstore.ErrUnsupportedData, format, kind))
 			return
 		}
 	}

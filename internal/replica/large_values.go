@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // A request of a few bytes can need a value of 1.5 MiB: a read, a failed compare, or a delete that a feed
@@ -19,7 +19,7 @@ import (
 // result, so replicas may differ in it. Large values do not displace the others.
 type previousValueMeter struct {
 	tuning.LargeValues
-	memory                 *raftgroup.ResultMemory
+	memory                 *raftstore.ResultMemory
 	smallBytes, largeBytes int
 }
 

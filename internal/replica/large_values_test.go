@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestFailedComparesHoldABoundedSizeOfValues(t *testing.T) {
@@ -112,7 +112,7 @@ func TestOneRoundSendsABoundedSizeOfValues(t *testing.T) {
 }
 
 // applyWrites gives writes the next revisions, and returns the size of the values that the result holds.
-func (a *testApplier) applyWrites(writes []wire.Write, input raftgroup.Entry) (replies []wire.WriteReply, valueBytes int) {
+func (a *testApplier) applyWrites(writes []wire.Write, input raftstore.Entry) (replies []wire.WriteReply, valueBytes int) {
 	body := &writesCommand{}
 	for index, write := range writes {
 		body.Writes = append(body.Writes, orderedWrite{Revision: a.state.LastRevision + domain.Revision(index+1), Write: write})
@@ -139,10 +139,10 @@ func TestDeletesWithPreviousValuesHoldABoundedSizeAndGetThemByRetries(t *testing
 			puts = append(puts, wire.Write{Key: key, Mutation: wire.MutationPut, Value: make([]byte, valueSize)})
 			deletes = append(deletes, wire.Write{Key: key, Mutation: wire.MutationDelete, WithPrevious: true, Request: domain.RequestID{Session: 1, Number: uint64(index)}})
 		}
-		a.applyWrites(puts, raftgroup.Entry{})
+		a.applyWrites(puts, raftstore.Entry{})
 		firstRevision := a.state.LastRevision + 1
 		for len(deletes) > 0 {
-			replies, valueBytes := a.applyWrites(deletes, raftgroup.Entry{})
+			replies, valueBytes := a.applyWrites(deletes, raftstore.Entry{})
 			require.Positive(t, valueBytes)
 			require.LessOrEqual(t, valueBytes, limits.BacklogBytes+valueSize)
 			var retries []wire.Write
@@ -166,7 +166,7 @@ func TestReplayReadsNoValuesForReplies(t *testing.T) {
 	_, valueBytes := a.applyWrites([]wire.Write{
 		{Key: testKey, Compares: []wire.Compare{{Field: wire.CompareModRevision}}},
 		{Key: testKey, Mutation: wire.MutationDelete, WithPrevious: true},
-	}, raftgroup.Entry{IsUnawaited: true})
+	}, raftstore.Entry{IsUnawaited: true})
 	require.Zero(t, valueBytes)
 	require.Zero(t, a.getModRevision())
 }

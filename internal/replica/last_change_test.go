@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestLastChangeCompareSeesDeletions(t *testing.T) {
@@ -53,7 +53,7 @@ func TestUndoFenceSurvivesAMove(t *testing.T) {
 		a.state.Spans, a.state.Move = nil, activeMove{ID: 1, Span: testSpan, Progress: copyProgress{Through: 19}}
 		command := &moveCommand{Revision: 20, Request: wire.MoveRequest{Step: wire.StepActivate, Move: 1}}
 		batch := a.db.NewBatch()
-		_, err := a.applyEntry(batch, raftgroup.Entry{Data: codec.Append(nil, &logEntry{command: command, addsKeyChecksums: hasVersion5})})
+		_, err := a.applyEntry(batch, raftstore.Entry{Data: codec.Append(nil, &logEntry{command: command, addsKeyChecksums: hasVersion5})})
 		require.NoError(t, err)
 		require.NoError(t, batch.Close())
 		require.Equal(t, hasVersion5, a.state.UndoFloor != 0, "replicas of v0.4.0 must store the same record")

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // leader is the state of one term of leadership. Nothing in it outlives the term.
@@ -61,7 +61,7 @@ func (l *leader) tick() {
 	l.cleanup.tick()
 }
 
-func (l *leader) finishEntry(entry raftgroup.Entry, result *applyResult) {
+func (l *leader) finishEntry(entry raftstore.Entry, result *applyResult) {
 	l.source.recordEntry(result, len(entry.Data))
 	if !l.proposals.finishProposal(entry, result) {
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 // proposalQueue appends the entries of one term to the log, and passes each result to its proposer.
@@ -58,7 +59,7 @@ func (q *proposalQueue) propose(body command, done func(*applyResult)) bool {
 }
 
 // finishProposal reports whether entry was a proposal of this term.
-func (q *proposalQueue) finishProposal(entry raftgroup.Entry, result *applyResult) bool {
+func (q *proposalQueue) finishProposal(entry raftstore.Entry, result *applyResult) bool {
 	if len(q.unapplied) == 0 || q.unapplied[0].index != entry.Index || entry.Term != q.term {
 		return false
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -42,7 +42,7 @@ func (r *replica) handleSurvivorRequest(caller eventloop.Caller, _ *wire.Survivo
 	})
 }
 
-// DetachedMachine implements raftgroup.DetachedMachine for a data shard.
+// DetachedMachine implements raftstore.DetachedMachine for a data shard.
 type DetachedMachine struct {
 	db      *engine.DB
 	applier applier
@@ -57,8 +57,8 @@ func OpenDetachedMachine(db *engine.DB, seed []byte, options Options) (machine *
 	return machine, errors.Join(err, machine.applier.loadState(db, seed))
 }
 
-// Apply implements raftgroup.Applier.
-func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+// Apply implements raftstore.Applier.
+func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	return m.applier.applyEntry(batch, entry)
 }
 
@@ -98,5 +98,5 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 	return hasDeletedKeys, errors.Join(m.db.Set(ownershipKey, codec.Append(nil, &s.ownership)), m.db.Set(clockKey, codec.Append(nil, &s.clock)))
 }
 
-// HasStoredSpans implements raftgroup.DetachedMachine.
+// HasStoredSpans implements raftstore.DetachedMachine.
 func (m *DetachedMachine) HasStoredSpans() bool { return len(m.applier.state.listStoredSpans()) > 0 }

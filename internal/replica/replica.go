@@ -6,6 +6,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -25,7 +27,7 @@ type replica struct {
 	// leader is nil unless the group leads.
 	leader           *leader
 	keys             *keyReader
-	repairer         *raftgroup.RecordRepairer
+	repairer         *integrity.RecordRepairer
 	unreportedReads  followerReads
 	discardLag       measure.LagTracker
 	exportCheckCount int
@@ -58,11 +60,11 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	return r, nil
 }
 
-func (r *replica) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+func (r *replica) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	return r.applier.applyEntry(batch, entry)
 }
 
-func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
+func (r *replica) OnApplied(entry raftstore.Entry, outcome any) {
 	result := outcome.(*applyResult)
 	r.state = result.state
 	// Log order is revision order, so an applied revision is closed.

@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
@@ -20,7 +20,7 @@ import (
 type valueVerifier struct {
 	checksums *payload.Verifier
 	store     *mvcc.Store
-	repairer  *raftgroup.RecordRepairer
+	repairer  *integrity.RecordRepairer
 }
 
 func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {

@@ -7,10 +7,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
-// DetachedMachine implements raftgroup.DetachedMachine for the catalog.
+// DetachedMachine implements raftstore.DetachedMachine for the catalog.
 type DetachedMachine struct {
 	db    *engine.DB
 	store *store
@@ -25,8 +26,8 @@ func OpenDetachedMachine(db *engine.DB) (*DetachedMachine, error) {
 // GetState returns the applied state.
 func (m *DetachedMachine) GetState() *cluster.State { return m.store.state }
 
-// Apply implements raftgroup.Applier.
-func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+// Apply implements raftstore.Applier.
+func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	return (&machine{store: m.store}).Apply(batch, entry)
 }
 
@@ -67,5 +68,5 @@ func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version
 	disk.SetValue(replacingClusterKey, nil)
 }
 
-// HasStoredSpans implements raftgroup.DetachedMachine. The catalog has no keys.
+// HasStoredSpans implements raftstore.DetachedMachine. The catalog has no keys.
 func (*DetachedMachine) HasStoredSpans() bool { return false }

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) NewMachine(group Group, db *engine.DB) (raftgroup.Machine, erro
 }
 
 // Apply implements raftgroup.Machine.
-func (m *machine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+func (m *machine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
 	applied, err := m.store.applyEntry(batch, entry.Index, entry.Data)
 	if err != nil {
 		return nil, fmt.Errorf("apply catalog entry %d: %w", entry.Index, err)
@@ -59,7 +60,7 @@ func (m *machine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error)
 }
 
 // OnApplied implements raftgroup.Machine.
-func (m *machine) OnApplied(_ raftgroup.Entry, result any) {
+func (m *machine) OnApplied(_ raftstore.Entry, result any) {
 	applied := result.(*appliedEntry)
 	if applied.timeline.Elapsed != m.timeline.Elapsed {
 		m.timelineTime = m.client.loop.GetTime()

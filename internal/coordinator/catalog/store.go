@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -59,7 +59,7 @@ func markUnsupported(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w; run the kshard version that wrote it", raftgroup.ErrUnsupportedData, err)
+	return fmt.Errorf("%w: %w; run the kshard version that wrote it", raftstore.ErrUnsupportedData, err)
 }
 
 // receipt remembers the outcome of a proposal.

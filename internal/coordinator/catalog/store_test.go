@@ -11,7 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -111,11 +111,11 @@ func TestNewerFormatIsUnsupported(t *testing.T) {
 	s := newTestStore(t)
 	for _, data := range [][]byte{{formatVersion + 1}, encodeVersioned(&proposal{Name: "FutureCommand"})} {
 		_, err := s.applyEntry(s.db.NewBatch(), 99, data)
-		require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
+		require.ErrorIs(t, err, raftstore.ErrUnsupportedData)
 	}
 	require.NoError(t, s.db.Set([]byte{prefixTimeline}, []byte{formatVersion + 1}))
 	_, _, err := loadStore(s.db)
-	require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
+	require.ErrorIs(t, err, raftstore.ErrUnsupportedData)
 }
 
 func FuzzDelta(f *testing.F) {

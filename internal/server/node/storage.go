@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/server/erasure"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -26,7 +27,7 @@ func (n *Node) startStorage() (err error) {
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
 	hostOptions.GetCoordinatorLatency = func() time.Duration { return n.monitor.GetCoordinatorLatency() }
 	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.newWitnessCache()
-	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
+	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftstore.DetachedMachine, error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
 	}
 	hostOptions.FetchCatalogVersion = func(task *eventloop.Task) (uint64, error) {

@@ -27,7 +27,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/net/transport"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/monitoring"
@@ -212,7 +212,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
-	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
+	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftstore.GetFileIdentity, p.options.AcceptedCopyID
 	if record, err := openBootRecord(sharedMemoryDirectory, bootIDPath); err == nil {
 		options.Replication.BootRecord = record
 	} else {

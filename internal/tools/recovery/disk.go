@@ -28,6 +28,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -112,7 +113,7 @@ func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
 			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
 			return options
 		},
-		OpenDetachedMachine: func(id domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
+		OpenDetachedMachine: func(id domain.ShardID, db *engine.DB, seed []byte) (raftstore.DetachedMachine, error) {
 			if id == domain.CatalogShard {
 				return catalog.OpenDetachedMachine(db)
 			}
@@ -174,7 +175,7 @@ func InspectDisk(disk Disk) (Report, error) {
 	return report, err
 }
 
-func (r *Report) addReplica(id domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine raftgroup.DetachedMachine) {
+func (r *Report) addReplica(id domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine raftstore.DetachedMachine) {
 	described := Replica{Shard: id, Log: log, HasLearner: hasLearner, IsDamaged: machine == nil}
 	switch typed := machine.(type) {
 	case *replica.DetachedMachine:
