@@ -121,6 +121,7 @@ func (r *Comparer) repeatComparison(leader domain.ReplicaID) {
 	}
 }
 
+// HandleRequest fills reply with the replica's progress on the checksum that request names.
 func (r *Comparer) HandleRequest(request *ChecksumRequest, reply *ChecksumReply) {
 	c := r.current
 	if request.Comparison == 0 {

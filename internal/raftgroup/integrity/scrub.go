@@ -15,7 +15,8 @@ import (
 
 const (
 	defaultScrubInterval = 30 * time.Second
-	ScrubBytesPerSecond  = 32 << 20
+	// ScrubBytesPerSecond limits the scrub's read rate.
+	ScrubBytesPerSecond = 32 << 20
 	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
 	scrubDelayFactor = 10
 )
@@ -126,6 +127,7 @@ type ScrubbedFile struct {
 	byteCount int
 }
 
+// VerifyNextBlocks reads the next part of the file and verifies its checksums.
 func (f *ScrubbedFile) VerifyNextBlocks() (err error) {
 	f.byteCount, err = f.FileVerifier.VerifyNextBlocks()
 	// A compaction has deleted the file, or else the next checkpoint misses it.

@@ -40,8 +40,10 @@ func (m *AppliedState) Code(c *codec.Codec) {
 	}
 }
 
+// ListMembers returns the voters and the learners.
 func (m *AppliedState) ListMembers() []domain.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
 
+// BuildSnapshot returns the Raft snapshot that describes this state.
 func (m *AppliedState) BuildSnapshot() *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: m.buildConfiguration()}}
 }

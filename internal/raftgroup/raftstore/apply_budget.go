@@ -38,8 +38,10 @@ func (m *ResultMemory) TryAddBytes(byteCount int) bool {
 	return true
 }
 
+// ShouldEndBatch reports whether the batch's results have reached their limit.
 func (m *ResultMemory) ShouldEndBatch() bool { return m.usedBytes >= m.budget.limits.BatchBytes }
 
+// ReleaseBytes returns the bytes to the node's budget.
 func (m *ResultMemory) ReleaseBytes() { m.budget.resultBytes.Add(-int64(m.usedBytes)) }
 
 // TryAcquireBytes reports whether a batch may start. Otherwise it calls retry once the batch would be admitted.
@@ -52,6 +54,7 @@ func (b *ApplyBudget) TryAcquireBytes(byteCount int, retry func()) bool {
 	return true
 }
 
+// ReleaseBytes returns the bytes to the node's budget.
 func (b *ApplyBudget) ReleaseBytes(byteCount int) {
 	for b.usedBytes -= byteCount; len(b.waiters) > 0 && b.usedBytes < b.limits.ApplyBytes; {
 		retry := b.waiters[0]

@@ -32,6 +32,7 @@ func (s *Store) CheckpointReplica(source ReplicaRecord, target *Database, edit f
 	return errors.Join(err, target.DB.Flush(), target.DB.Close(), target.GetDamage())
 }
 
+// ReopenCheckpoint opens the files of copied as a database.
 func (s *Store) ReopenCheckpoint(copied *Database) error {
 	copied.Flushed = AppliedState{} // Decoding keeps the fields that a record omits.
 	if err := s.OpenPebble(copied, modeReadWrite); err != nil {

@@ -26,6 +26,7 @@ func IsDamage(err error) bool {
 // RecordDamage is safe on any goroutine.
 func (d *Database) RecordDamage(err error) { d.damage.CompareAndSwap(nil, &err) }
 
+// GetDamage returns the known damage of the database, or nil.
 func (d *Database) GetDamage() error {
 	if err := d.damage.Load(); err != nil {
 		return *err

@@ -57,6 +57,7 @@ type Retention struct {
 
 type openMode int
 
+// The modes of OpenPebble.
 const (
 	ModeCreate openMode = iota
 	modeReadOnly
@@ -72,6 +73,7 @@ func (s *Store) newPebbleOptions(d *Database, mode openMode) *engine.Options {
 	return options
 }
 
+// OpenPebble opens the storage engine of d in mode.
 func (s *Store) OpenPebble(d *Database, mode openMode) (err error) {
 	path := s.Files.GetStorePath(d.Record.GetDirectoryName())
 	if mode == ModeCreate {
@@ -119,6 +121,7 @@ func (s *Store) inspectDatabase(d *Database) error {
 	return nil
 }
 
+// OpenDatabase opens the existing database of record.
 func (s *Store) OpenDatabase(record ReplicaRecord) (*Database, error) {
 	opened := &Database{Record: record}
 	return opened, s.LoadDatabase(opened)
@@ -142,6 +145,7 @@ func (s *Store) LoadDatabase(d *Database) error {
 	return ClassifyReadError(s.Files.GetStorePath(d.Record.GetDirectoryName()), cmp.Or(d.GetDamage(), err))
 }
 
+// CreateDatabase creates the database of record, with the initial state applied and seed.
 func (s *Store) CreateDatabase(record ReplicaRecord, applied AppliedState, seed []byte) (*Database, error) {
 	created := &Database{Record: record}
 	if err := s.OpenPebble(created, ModeCreate); err != nil {
@@ -155,6 +159,7 @@ func (s *Store) CreateDatabase(record ReplicaRecord, applied AppliedState, seed 
 	return created, nil
 }
 
+// LoadState reads the applied state from the database.
 func (d *Database) LoadState() (err error) {
 	if d.Seed, err = engine.ReadValue(d.DB, seedKey); err != nil {
 		return err
@@ -187,8 +192,10 @@ func (d *Database) ReadDurableIndex() (uint64, error) {
 	return durable.Index, err
 }
 
+// IsRetired reports whether the database closes with its last reference.
 func (d *Database) IsRetired() bool { return d.onUnused != nil }
 
+// ReleaseReference ends one use of the database.
 func (d *Database) ReleaseReference() {
 	if d.useCount--; d.useCount == 0 && d.onUnused != nil {
 		d.onUnused()
@@ -271,6 +278,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
 
+// BuildFirstUpdate returns the update that starts the replica's log at the applied state.
 func (d *Database) BuildFirstUpdate() wal.Update {
 	return wal.Update{
 		Replica:   d.Record.ID,

@@ -17,6 +17,7 @@ func GetFileIdentity(path, anchorPath string) (string, error) {
 	return GetIdentityWithoutBirthTime(path, anchorPath)
 }
 
+// GetIdentityWithoutBirthTime identifies path on a file system that records no birth times.
 func GetIdentityWithoutBirthTime(path, anchorPath string) (string, error) {
 	// FS_IOC_GETVERSION of linux/fs.h differs from FS_IOC_GETFLAGS only in its type byte.
 	const requestGetVersion = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8

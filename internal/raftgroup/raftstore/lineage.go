@@ -21,6 +21,7 @@ const lineagePrefix = "lineage-"
 // state was copied since a comparison last confirmed it. It is sorted, and empty if it is unknown.
 type Lineage []domain.ReplicaID
 
+// NewLineage returns the lineage that consists of ids.
 func NewLineage(ids ...domain.ReplicaID) Lineage {
 	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
@@ -30,6 +31,7 @@ func (l *Lineage) Code(c *codec.Codec) {
 	codec.CodeList(c, (*[]domain.ReplicaID)(l), (*domain.ReplicaID).Code)
 }
 
+// IsIndependentOf reports whether the two lineages share no replica.
 func (l Lineage) IsIndependentOf(other Lineage) bool {
 	return len(l) > 0 && len(other) > 0 && !slices.ContainsFunc(l, func(id domain.ReplicaID) bool { return slices.Contains(other, id) })
 }
@@ -56,6 +58,7 @@ func (f Files) readLineage(record ReplicaRecord) (Lineage, error) {
 	return NewLineage(ids...), err
 }
 
+// WriteLineage durably stores ids as the lineage of record's database.
 func (f Files) WriteLineage(record ReplicaRecord, ids Lineage) error {
 	var names []string
 	for _, id := range ids {

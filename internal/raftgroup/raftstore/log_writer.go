@@ -200,6 +200,7 @@ func (w *logWriter) InitializeDisk() error {
 	return w.WritePending()
 }
 
+// GetDataSize returns the total length of the data of entries.
 func GetDataSize(entries []*raftpb.Entry) (size int) {
 	for _, entry := range entries {
 		size += len(entry.Data)

@@ -72,6 +72,7 @@ func (r *Reclaimer) ReclaimSpace(d *Database, applyTime time.Duration) {
 	})
 }
 
+// StopCompaction cancels the running compaction, if any.
 func (r *Reclaimer) StopCompaction() {
 	if r.cancelReclaim != nil {
 		r.cancelReclaim()

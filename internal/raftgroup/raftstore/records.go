@@ -93,6 +93,7 @@ func getDirectoryPrefix(id domain.ReplicaID) string {
 	return fmt.Sprintf("%s%x-", ReplicaPrefix, uint64(id))
 }
 
+// GetDirectoryName returns the name of the replica's database directory.
 func (r *ReplicaRecord) GetDirectoryName() string {
 	return fmt.Sprint(getDirectoryPrefix(r.ID), r.Generation)
 }

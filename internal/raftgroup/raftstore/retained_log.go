@@ -54,6 +54,7 @@ func (r *RetainedLog) GetBaseIndex() uint64 {
 	return sharedBase.Index
 }
 
+// GetSize returns the size of the retained entries.
 func (r *RetainedLog) GetSize() int64 {
 	if r.log == nil {
 		return 0

@@ -46,6 +46,7 @@ func (v *StateView) HasAlteredRecord() bool { return v.hasAlteredRecord.Load() }
 // HasRepairableRecord reports whether a member may have an intact copy of such a record.
 func (v *StateView) HasRepairableRecord() bool { return v.hasRepairableRecord.Load() }
 
+// Close releases the snapshot.
 func (v *StateView) Close() { _ = v.snapshot.Close() } // never fails
 
 // VisitRecords passes about maxBytes of the records from cursor on to visit. nextCursor is empty

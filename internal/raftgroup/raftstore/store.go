@@ -167,6 +167,7 @@ func (s *Store) TakeBackgroundError() error {
 	return nil
 }
 
+// GetMaxLogBytes returns the limit on the log that a replica retains.
 func (s *Store) GetMaxLogBytes() int64 {
 	if s.options.MaxLogBytes != 0 {
 		return s.options.MaxLogBytes
@@ -184,6 +185,7 @@ func (s *Store) GetLaggingLogBytes() int64 {
 	return LaggingLogFactor * s.GetMaxLogBytes()
 }
 
+// DescribeLog returns the position of the log of replica id.
 func (s *Store) DescribeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog {
 	_, lastIndex := s.log.GetBounds(id)
 	lastTerm, _ := s.log.GetTerm(id, lastIndex) // fails only for an index outside the bounds

@@ -17,16 +17,19 @@ type Files struct {
 	logger    *slog.Logger
 }
 
+// GetStorePath returns the path of name in the store's directory.
 func (f Files) GetStorePath(name string) string {
 	return f.FS.PathJoin(f.Directory, StoreName, name)
 }
 
+// ListNames returns the entries of directory that start with prefix.
 func (f Files) ListNames(directory, prefix string) ([]string, error) {
 	names, err := f.FS.List(directory)
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
 }
 
+// SyncDirectory makes the entries of the directory at path durable.
 func (f Files) SyncDirectory(path string) error {
 	directory, err := f.FS.OpenDir(path)
 	if err != nil {

@@ -17,10 +17,12 @@ import (
 // term, which only that checksum tells from the first. Release 0.2 wrote neither record, so they may be
 // missing, and the second may describe a later entry.
 
+// EncodeTermKey returns the key of the history record of term.
 func EncodeTermKey(term uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(TermKeyPrefix), term)
 }
 
+// EncodeTermChecksumKey returns the key of the checksum of term.
 func EncodeTermChecksumKey(term uint64) []byte { return append(EncodeTermKey(term), 0) }
 
 // ComputeEntryChecksum never returns zero.
@@ -86,6 +88,7 @@ func (p *HistoryPoint) IsContradictedBy(db engine.Reader) (bool, error) {
 	return isContradicted, errors.Join(iterator.Error(), iterator.Close())
 }
 
+// TermKeyPrefix starts the keys of the term history.
 const TermKeyPrefix = "\x00term"
 
 // IsTermHistoryKey reports whether key belongs to the term history. A checksum of the state omits those

@@ -128,6 +128,7 @@ func (s *Sender) replaceTransfer(to domain.ReplicaID, next *transfer) {
 	}
 }
 
+// OfferSnapshot starts a transfer to a replica.
 func (s *Sender) OfferSnapshot(to domain.ReplicaID) {
 	s.getRecipient(to).IsNeeded = true
 	if s.findTransfer(to) == nil {
@@ -135,6 +136,7 @@ func (s *Sender) OfferSnapshot(to domain.ReplicaID) {
 	}
 }
 
+// ExpireTransfers ends the transfers whose recipient has timed out.
 func (s *Sender) ExpireTransfers() {
 	for _, t := range s.transfers {
 		if s.loop.GetTime() > t.deadline {
@@ -146,6 +148,7 @@ func (s *Sender) ExpireTransfers() {
 	}
 }
 
+// ServeChunk answers a recipient's request for a part of a snapshot.
 func (s *Sender) ServeChunk(caller eventloop.Caller, request *ChunkRequest) {
 	source := s.source.GetDatabase()
 	if request.IsSizeQuery {
@@ -203,6 +206,7 @@ func readChunk(view *raftstore.StateView, cursor []byte, chunkBytes int, reply *
 	return err
 }
 
+// StopTransfers ends all transfers.
 func (s *Sender) StopTransfers() {
 	for _, t := range s.transfers {
 		s.replaceTransfer(t.to, nil)
