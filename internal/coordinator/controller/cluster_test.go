@@ -123,6 +123,10 @@ func (c *testCluster) runTask(body func(*eventloop.Task)) {
 
 func (c *testCluster) callAdmin(method string, request, reply any) error {
 	if admin.NeedsCallID(method) {
+		// A client fails with the error of the call that supplies its ID.
+		if err := c.callAdmin(admin.MethodProgress, admin.Goal{}, nil); err != nil {
+			return err
+		}
 		return c.prepareCall(method, request)(reply)
 	}
 	payload, err := admin.EncodeRequest(method, request)

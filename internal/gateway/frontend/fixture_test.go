@@ -17,6 +17,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -156,7 +157,8 @@ func startFixture(t *testing.T, options Options) *fixture {
 	t.Cleanup(cancel)
 	f := &fixture{store: &memoryStore{revision: 1}, address: listener.Addr().String(), ctx: ctx}
 	view.Publish(&cluster.State{
-		ClusterID: 99, Version: 1, KeyPrefix: keyspace.DefaultPrefix,
+		FormatVersion: codec.MinActiveVersion,
+		ClusterID:     99, Version: 1, KeyPrefix: keyspace.DefaultPrefix,
 		Routing: keyspace.Table{{Shard: 1}}.Assign(keyspace.NewPrefixSpan(deadPrefix), 2),
 		Nodes:   []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleStorage}}, {ID: nodeID, Roles: []cluster.Role{cluster.RoleGateway}, ClientAddress: f.address}},
 	})

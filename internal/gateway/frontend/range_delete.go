@@ -13,9 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 )
 
-// deletionStackBytes covers the tasks of a range deletion and of its list.
-const deletionStackBytes = 32 << 10
-
 var errRangePrevious = newUnsupportedError("prev_kv in a DeleteRange with range_end", "read the range before deleting it")
 
 // rangeDeletion serves one DeleteRange, on the loop.
