@@ -19,7 +19,7 @@ import (
 )
 
 // MinOfflineVersion is the format version in which an OfflineStore writes, until RaiseActiveVersion.
-const MinOfflineVersion = codec.Version4
+const MinOfflineVersion = codec.MinActiveVersion
 
 // OfflineStore is the disk of a stopped node. Its changes take effect together, in Commit. They do not raise
 // the disk's sequence number, so that number tells whether the node has run.

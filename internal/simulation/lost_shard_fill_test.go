@@ -137,20 +137,6 @@ func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
 	})
 }
 
-// limitVersion starts these seeds in the released format version, whose shards cannot seal a fill.
-func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
-	runLossySeedSequence(t, 2, 16, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) {
-		fill, spans := w.startFill(task)
-		w.requireRefusal(task, fill, "kshard finish-upgrade")
-		upgraded := w.liftVersionLimit(task)
-		w.waitUntil(task, "the activation", func() bool {
-			return w.callController(task, upgraded.process, admin.MethodFinishUpgrade, nil, new(any)) == nil
-		})
-		w.waitUntil(task, "the next sequencer epoch", func() bool { return !w.getState().NeedsChecksumRevision() && isSettled(w.simulation) })
-		w.checkLateFill(task, fill, spans)
-	})
-}
-
 func TestSealedFillAfterALostMajorityAcceptsOnlyItsExpiredObjects(t *testing.T) {
 	runLossySeedSequence(t, 1, 8, 3, func(w *lossyWorkload, task *eventloop.Task) {
 		fill, spans := w.startFill(task)

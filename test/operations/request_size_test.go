@@ -31,11 +31,11 @@ func TestMaxRequestBytes(t *testing.T) {
 	waitForPut(t, raised, string(value))
 	require.Equal(t, value, (<-events).Events[0].Kv.Value)
 
-	// The limit of the destination does not apply to a restore.
+	// The limit of the destination does not apply to a confirmed restore.
 	d.runAdminCommand(t, "backup", d.getPath("test.backup"))
 	destination := createDeployment(t, 1, allRoles)
 	destination.createCertificates(t)
 	destination.startNode(t, 1, append(destination.listNodeTLSFlags(1), "--max-request-bytes", "64KiB")...)
-	destination.runAdminCommand(t, "restore", d.getPath("test.backup"))
+	destination.runAdminCommand(t, "restore", d.getPath("test.backup"), "--accept-unverified", "sizes")
 	requireValue(t, destination.connectWithTLS(t, 1, "client"), string(value))
 }

@@ -5,13 +5,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/traffic"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 )
+
+// deletionStackBytes covers the tasks of a range deletion and of its list.
+const deletionStackBytes = 32 << 10
 
 var errRangePrevious = newUnsupportedError("prev_kv in a DeleteRange with range_end", "read the range before deleting it")
 
@@ -32,7 +34,7 @@ func (h *handler) startRangeDeletion(stream *grpcserver.Stream, operation *etcdw
 	}
 	d := &rangeDeletion{frontend: h.frontend, stream: stream, span: convertSpan(operation.Key, operation.RangeEnd)}
 	c := h.newCall(stream, kindLarge, "DeleteMany", d.span.Start, message)
-	c.cost += flowcontrol.DeleteBatchKeyCount * getRequestCost(MaxKeyBytes)
+	c.cost += deletionStackBytes
 	c.trace.key = "" // Its duration is no fault, and each of its deletes is sampled.
 	stream.OnClose = func() { h.runOnLoop(func() { d.isCanceled = true }) }
 	h.startTask(c, d.serveCall)

@@ -274,7 +274,7 @@ func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 		version = max(version, report.FormatVersion)
 	}
 	if version < raftgroup.MinOfflineVersion {
-		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.4.0.", raftgroup.MinOfflineVersion)
+		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.5.0.", raftgroup.MinOfflineVersion)
 	}
 	return max(version, raftgroup.MinOfflineVersion)
 }

@@ -287,7 +287,7 @@ func TestRepeatedPlanAcceptsNoNeedlessRollback(t *testing.T) {
 }
 
 func TestPlanKeepsTheActiveFormatVersion(t *testing.T) {
-	for active, expected := range map[codec.Version]codec.Version{codec.Version3: codec.Version4, codec.Version4: codec.Version4, codec.Version5: codec.Version5} {
+	for active, expected := range map[codec.Version]codec.Version{codec.Version3: codec.Version5, codec.Version4: codec.Version5, codec.Version6: codec.Version6, codec.Version5: codec.Version5} {
 		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
 		reports[1].FormatVersion = active
 		plan, err := BuildPlan(reports, options)
