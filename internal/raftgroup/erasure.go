@@ -14,5 +14,5 @@ func (h *Host) ListDataCopies(task *eventloop.Task) (temporary, preserved []stri
 	for _, group := range h.ListGroups() {
 		openNames = append(openNames, group.database.Record.GetDirectoryName())
 	}
-	return h.store.ListDataCopies(task, openNames)
+	return h.store.ListDataCopies(task, openNames, forkPrefix, undrainedPrefix)
 }

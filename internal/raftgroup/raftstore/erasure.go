@@ -24,7 +24,7 @@ func (s *Store) DeleteSealedLog() bool {
 
 // ListDataCopies returns the paths that may hold values, apart from the log and the databases in openNames. The node deletes
 // the temporary ones by itself. A preserved one may be the last good copy of its data. All earlier deletions are durable.
-func (s *Store) ListDataCopies(task *eventloop.Task, openNames []string) (temporary, preserved []string, err error) {
+func (s *Store) ListDataCopies(task *eventloop.Task, openNames []string, preservedPrefixes ...string) (temporary, preserved []string, err error) {
 	usedNames := append([]string{LogName, markerDirectoryName, anchorName}, openNames...)
 	listPaths := func(directory string, prefixes ...string) (paths []string) {
 		names, listErr := s.Files.ListNames(directory, "")
@@ -44,7 +44,7 @@ func (s *Store) ListDataCopies(task *eventloop.Task, openNames []string) (tempor
 			return strings.HasPrefix(name, ReplicaPrefix) || name == checkpointName
 		})
 		preserved = slices.Concat(preserved, listPaths(s.Files.GetStorePath(LogName), wal.ArchivePrefix),
-			listPaths(s.Files.Directory, QuarantinePrefix, forkPrefix, undrainedPrefix))
+			listPaths(s.Files.Directory, append(preservedPrefixes, QuarantinePrefix)...))
 	})
 	return temporary, preserved, err
 }
