@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// v0.3.0 answers no position query.
-func TestCopiedDirectoryRejoinsPeersOfTheThirdRelease(t *testing.T) {
+func TestCopiedDirectoryRejoinsPeersOfThePreviousRelease(t *testing.T) {
 	current := harness.BuildKshard(t)
-	f := startCluster(t, buildRelease(t, "v0.3.0"))
+	f := startCluster(t, buildRelease(t, previousRelease))
 	f.writeObjects("before the copy")
 	nodes := f.GetStatus(t).Nodes
 	index := slices.IndexFunc(nodes, func(node harness.Node) bool { return slices.Contains(node.Roles, harness.RoleStorage) })
@@ -36,5 +34,5 @@ func TestCopiedDirectoryRejoinsPeersOfTheThirdRelease(t *testing.T) {
 	f.waitForRestart(index, node.PID)
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)
-	require.Equal(t, codec.Version3, f.getStatus().FormatVersion)
+	require.Equal(t, previousVersion, f.getStatus().FormatVersion)
 }

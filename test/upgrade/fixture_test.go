@@ -17,14 +17,13 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-var releaseCommits = map[string]string{"v0.1.0": "2163838", "v0.2.0": "4356233", "v0.3.0": "c3a0061", "v0.4.0": "646295f"}
+var releaseCommits = map[string]string{"v0.1.0": "2163838", "v0.2.0": "4356233", "v0.3.0": "c3a0061", "v0.4.0": "646295f", "v0.5.0": "b99bb6da"}
 
-// runWithCompatibleReleases runs test with the program and the newest format version of each release that works together with this one.
-func runWithCompatibleReleases(t *testing.T, test func(t *testing.T, previous string, version codec.Version)) {
-	for release, version := range map[string]codec.Version{"v0.3.0": codec.Version3, "v0.4.0": codec.Version4} {
-		t.Run(release, func(t *testing.T) { test(t, buildRelease(t, release), version) })
-	}
-}
+// The release that works together with this one, and its highest format version.
+const (
+	previousRelease = "v0.5.0"
+	previousVersion = codec.Version5
+)
 
 // buildRelease returns the path of the kshard program of release, which stays in bin/ for later runs.
 func buildRelease(t *testing.T, release string) string {

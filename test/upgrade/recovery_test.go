@@ -10,13 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 func TestPreviousReleaseStartsAfterACatalogRecovery(t *testing.T) {
 	current, directory := harness.BuildKshard(t), t.TempDir()
-	f := startCluster(t, buildRelease(t, "v0.4.0"))
+	f := startCluster(t, buildRelease(t, previousRelease))
 	f.writeObjects("before the recovery")
 	expected, _ := f.listObjects()
 	nodes := slices.DeleteFunc(f.GetStatus(t).Nodes, func(node harness.Node) bool { return slices.Equal(node.Roles, []string{harness.RoleGateway}) })
@@ -43,6 +42,6 @@ func TestPreviousReleaseStartsAfterACatalogRecovery(t *testing.T) {
 	f.Start(t)
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)
-	require.Equal(t, codec.Version4, f.getStatus().FormatVersion)
+	require.Equal(t, previousVersion, f.getStatus().FormatVersion)
 	f.writeObjects("after the recovery")
 }

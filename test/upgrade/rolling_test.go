@@ -18,10 +18,7 @@ import (
 )
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	runWithCompatibleReleases(t, checkRollingUpgradeUnderLoad)
-}
-
-func checkRollingUpgradeUnderLoad(t *testing.T, previous string, version codec.Version) {
+	previous := buildRelease(t, previousRelease)
 	current := harness.BuildKshard(t)
 	f := startCluster(t, previous)
 	config := workload.NewConfig(0.005)
@@ -45,10 +42,10 @@ func checkRollingUpgradeUnderLoad(t *testing.T, previous string, version codec.V
 			f.restartNode(index, previous)
 			f.installProgram(current)
 			status := f.getStatus()
-			require.Equal(t, version, status.FormatVersion)
-			require.Equal(t, version, status.Nodes[index].MaxFormatVersion)
+			require.Equal(t, previousVersion, status.FormatVersion)
+			require.Equal(t, previousVersion, status.Nodes[index].MaxFormatVersion)
 			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-			require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", version))
+			require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", previousVersion))
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
@@ -66,10 +63,7 @@ func checkRollingUpgradeUnderLoad(t *testing.T, previous string, version codec.V
 }
 
 func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
-	runWithCompatibleReleases(t, checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive)
-}
-
-func checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T, previous string, _ codec.Version) {
+	previous := buildRelease(t, previousRelease)
 	current := harness.BuildKshard(t)
 	f := startCluster(t, current)
 	f.writeObjects("value")
@@ -82,7 +76,7 @@ func checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T, previo
 	f.installProgram(previous)
 	for _, node := range nodes {
 		if !slices.Contains(node.Roles, harness.RoleGateway) {
-			require.ErrorContains(t, f.runNodeUntilExit(node), "run the kshard release that wrote it", "node %d", node.ID)
+			require.ErrorContains(t, f.runNodeUntilExit(node), "run the kshard version that wrote it", "node %d", node.ID)
 		}
 	}
 	f.installProgram(current)
@@ -92,20 +86,17 @@ func checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T, previo
 }
 
 func TestMaxFormatVersionPreventsTheActivation(t *testing.T) {
-	runWithCompatibleReleases(t, checkMaxFormatVersionPreventsTheActivation)
-}
-
-func checkMaxFormatVersionPreventsTheActivation(t *testing.T, previous string, version codec.Version) {
+	previous := buildRelease(t, previousRelease)
 	f := startCluster(t, previous)
 	f.installProgram(harness.BuildKshard(t))
 	f.Restart(t)
 	node := f.GetStatus(t).Nodes[0]
 	f.StopNode(t, node.ID)
-	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 3 to 5")
-	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", fmt.Sprint(version)})...)
+	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 5 to 6")
+	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", fmt.Sprint(previousVersion)})...)
 	f.waitForRestart(0, node.PID)
 	_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-	require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", version))
+	require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", previousVersion))
 	require.Contains(t, f.RequireSubcommand(t, "status"), "the next one waits for nodes 1\n")
 }
 
@@ -145,10 +136,7 @@ func TestNodeRefusesAClusterInFormatVersion2AndCanGoBack(t *testing.T) {
 }
 
 func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
-	runWithCompatibleReleases(t, checkMixedClusterSurvivesTheKillOfAnyNode)
-}
-
-func checkMixedClusterSurvivesTheKillOfAnyNode(t *testing.T, previous string, version codec.Version) {
+	previous := buildRelease(t, previousRelease)
 	programs := []string{previous, harness.BuildKshard(t)}
 	f := startCluster(t, programs[0])
 	for index := 1; index < len(f.GetStatus(t).Nodes); index += 2 {
@@ -166,5 +154,5 @@ func checkMixedClusterSurvivesTheKillOfAnyNode(t *testing.T, previous string, ve
 			require.Equal(t, expected, actual)
 		}
 	}
-	require.Equal(t, version, f.getStatus().FormatVersion)
+	require.Equal(t, previousVersion, f.getStatus().FormatVersion)
 }
