@@ -102,7 +102,7 @@ func TestRevisionsRiseAfterPowerLossDuringCompaction(t *testing.T) {
 
 func TestDeadReplicaIsReplacedInAnotherZone(t *testing.T) {
 	c := startCluster(t, clusterOptions{
-		shardCount: 1, storageNodeCount: 6, storageZones: []string{"a", "b", "c", "a", "b", "c"},
+		shardCount: 1, storageNodeCount: 6, coordinatorZones: threeZones, storageZones: slices.Repeat(threeZones, 2),
 		settings: map[string]string{"dead_node_timeout": "5s"},
 	})
 	listZones := func(nodes []*node) string {
