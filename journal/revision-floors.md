@@ -44,3 +44,15 @@ An import continues at the clock too, because a second import of one etcd would 
 A catalog recovery has only the shards' logs. The last call of a restore therefore waits until each shard returns changes, which it does only after its seal.
 The first attempt used a scan, and failed on all 8 seeds of `TestCatalogRecoveryAtTheEndOfARestore`: a replica with a stale view answers the scan of a gateway that has seen the finish.
 A fill has its seal in the log before the command exits, and cannot change afterward, so the plan opens it.
+
+## The floor of a catalog recovery
+
+A plan once fixed the floor. If the operator then restored a backup elsewhere, served from it, and applied the old plan later, revisions went back.
+
+| Option | Result |
+|---|---|
+| `apply` refuses a plan above some age | Any age leaves a window, and a node can start long after `apply`. |
+| A further command that opens the cluster | Changes a released procedure. |
+| The first catalog leader selects the floor again | Chosen. It needs no new command in the log, and costs 5.25 s at the first start. |
+
+The leader's clock alone decides. `plan` has shown that it is not ahead, by its report's time, and `apply` that it is not behind.

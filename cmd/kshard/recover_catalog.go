@@ -128,13 +128,13 @@ func newCatalogPlanCommand() *cobra.Command {
 }
 
 // writeCatalogPlan replaces no file: each plan has its own cluster ID, and some disks may already have that of an earlier one.
-// Nor does it report an earlier plan as its result, since another cluster may have passed that plan's revisions.
+// Nor does it report an earlier plan as its result, since that plan may have another --min-revision.
 func writeCatalogPlan(path string, plan *recovery.Plan) error {
 	checkAbsence := func() error {
 		var existing recovery.Plan
 		if readJSONFile(path, &existing) == nil && existing.Verify() == nil && existing.Confirmation == plan.Confirmation {
-			return fmt.Errorf("%q already holds a complete plan for these reports. Apply it if no other cluster has served the clients since it was written; "+
-				"otherwise pass another --output, and apply the new plan on all nodes", path)
+			return fmt.Errorf("%q already holds a complete plan for these reports. Apply it, "+
+				"or pass another --output, and apply the new plan on all nodes", path)
 		}
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%q exists and is not the plan for these reports; pass another --output, and apply the new plan on all nodes", path)

@@ -18,5 +18,5 @@ func TestEarlierPlanFileIsNotReportedAsTheResult(t *testing.T) {
 	require.NoError(t, err)
 	plan.Checksum = crc32.ChecksumIEEE(encoded)
 	require.NoError(t, writeCatalogPlan(path, plan))
-	require.ErrorContains(t, writeCatalogPlan(path, plan), "if no other cluster has served")
+	require.ErrorContains(t, writeCatalogPlan(path, plan), "already holds a complete plan")
 }

@@ -172,6 +172,12 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges
 	}
 	plan := recoverDisks()
 	if w.drawChance(0.3) {
+		// Another cluster serves the clients for a while, at revisions above those of the plan.
+		task.Sleep(3 * cluster.FloorDelay)
+		w.floor = cluster.ComputeClockRevision(w.world.GetWallTime())
+		oldRevision = w.floor
+	}
+	if w.drawChance(0.3) {
 		// Some nodes run for a moment, and the operator begins again.
 		started := slices.DeleteFunc(slices.Clone(disks), func(*machine) bool { return w.drawChance(0.3) })
 		w.restartMachines(started...)

@@ -33,6 +33,10 @@ const (
 
 var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// NeedsFloor reports whether s is a recovered catalog that has not served yet. Another cluster may have served since
+// its plan was made, so its leader selects the floor again, and the first epoch expires all earlier revisions.
+func (s *State) NeedsFloor() bool { return s.Sequencer.Epoch == 0 && s.HistoryFloor > 0 }
+
 // ComputeClockRevision returns the revision that no cluster exceeds until now.
 func ComputeClockRevision(now time.Time) domain.Revision {
 	return CountRevisions(max(now.Sub(revisionEpoch), 0))

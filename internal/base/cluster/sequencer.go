@@ -30,7 +30,7 @@ type SequencerMember struct {
 
 // Sequencer is the durable state of the revision sequencer.
 type Sequencer struct {
-	// Epoch numbers the membership. It is zero only in an empty State.
+	// Epoch numbers the membership. It is zero until the first epoch of a new or recovered cluster opens.
 	Epoch uint64 `json:"epoch"`
 	// Members is sorted by Node. A member's index and identity are constant within an epoch.
 	Members []SequencerMember `json:"members"`

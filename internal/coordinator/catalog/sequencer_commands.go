@@ -112,6 +112,9 @@ func (c openEpoch) apply(t *transaction) error {
 	if failpoint.IsEnabled("epoch-opens-below-ceiling") {
 		base = max(base-cluster.CeilingStep, 1)
 	}
+	if t.NeedsFloor() {
+		t.HistoryFloor, t.CompactRevision = base, base
+	}
 	if t.NeedsChecksumRevision() {
 		t.ChecksumRevision = base + 1
 	}

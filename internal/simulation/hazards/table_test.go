@@ -143,6 +143,7 @@ var hazards = []hazard{
 	{name: "member-starts-from-peers", fault: "restart after an offer"},
 	{name: "epoch-opens-without-stop", fault: "stale sequencer members"},
 	{name: "epoch-opens-below-ceiling"},
+	{name: "recovery-keeps-floor-of-plan", test: "TestCatalogRecoversFromALostMajority"},
 
 	// Watches.
 	{name: "progress-overtakes-events"},

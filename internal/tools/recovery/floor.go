@@ -9,7 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// selectFloor returns the first revision of the recovered cluster. The reports are older than the plan, so they
+// selectFloor returns the lowest revision at which the recovered cluster can open.
+// The reports are older than the plan, so they
 // reveal only a clock that is behind. checkNodeClock reveals one that is ahead.
 func (p *planner) selectFloor(reports []Report) (domain.Revision, error) {
 	evidence := cluster.FloorEvidence{DataRevision: max(p.previous.Sequencer.Ceiling, p.previous.GetLastRecoveryRevision()), MinRevision: p.options.MinRevision}

@@ -263,6 +263,9 @@ func (p *planner) initializeState(reports []Report, base domain.Revision) {
 	}
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
+	if p.options.MinRevision == 0 {
+		s.Sequencer.Epoch, s.Sequencer.IsSealed = 0, true // See cluster.State.NeedsFloor.
+	}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
 	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
 }
