@@ -6,31 +6,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
-
-// canReadKey reports whether the shard is authoritative for key at revision, which is at least that of a current read.
-func (s *state) canReadKey(key string, revision domain.Revision) bool {
-	return s.canAccessKey(key, anyRoutingVersion) && !s.deletions.isHidden(revision, func(span keyspace.Span) bool { return span.ContainsKey(key) })
-}
-
-// checkDeletionVisibility returns the refusal of a scan of span at revision that could see a part of a range deletion, or nil.
-func (r *replica) checkDeletionVisibility(span keyspace.Span, revision domain.Revision) *wire.ScanReply {
-	s := &r.state.deletions
-	switch interval := s.findInterval(revision, span.Overlaps); {
-	case interval != nil && !failpoint.IsEnabled("scan-inside-range-deletion"):
-		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}, PreviousRevision: interval.After}
-	case !s.isFenced(span) || revision <= s.Active.Revision:
-		return nil
-	case s.Active.IsCommitted && revision <= r.closed:
-		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}, PreviousRevision: s.Active.Revision}
-	}
-	// The commit may be at or above revision, or the finish at or below it.
-	return &wire.ScanReply{Header: wire.Header{Status: wire.StatusBusy}}
-}
 
 func (l *leader) handleDeletion(caller eventloop.Caller, request *wire.DeletionRequest) {
 	step := &deletionCommand{Step: request.Step, ID: request.ID, Span: request.Span, Revision: request.Revision, Inherited: request.Inherited}

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/failpoint"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -29,12 +27,6 @@ type lagState struct {
 	isLagging bool
 	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
 	acceptanceEndTime time.Duration
-}
-
-// canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
-// a gap, for which the gateway reads the store.
-func (r *replica) canServeFeed(span keyspace.Span) bool {
-	return r.state.ownsSpan(span) && !r.state.isFenced(span) && (!r.isIngesting() || failpoint.IsEnabled("feed-spans-ingest"))
 }
 
 func (r *replica) isCurrent() bool {

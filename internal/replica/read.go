@@ -25,14 +25,11 @@ func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) 
 
 // serveReads answers the reads of a confirmed round whose entries are applied, and returns the rest.
 func (l *leader) serveReads(reads []pendingRead, revision domain.Revision) (waiting []pendingRead) {
-	isVisible := l.canServeRead(revision)
 	for _, read := range reads {
 		if read.index > l.group.GetAppliedIndex() && !failpoint.IsEnabled("read-overtakes-unapplied-write") {
 			waiting = append(waiting, read)
-		} else if !isVisible {
-			l.refuse(read.caller, wire.StatusBusy)
-		} else if !l.state.canReadKey(read.key, revision) {
-			l.refuse(read.caller, wire.StatusNotOwner)
+		} else if status := l.checkKeyAccess(read.key, revision); status != wire.StatusOK {
+			l.refuse(read.caller, status)
 		} else {
 			l.keys.readKey(read.key, revision, l.getMaxValueBytes(read.caller), func(version domain.KeyValue, isValid bool) {
 				if isValid && l.admitValue(read.caller, len(version.Value)) {

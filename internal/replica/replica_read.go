@@ -98,7 +98,7 @@ func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 	if failpoint.IsEnabled("current-replaces-closed") {
 		closed = max(closed, r.service.sequencer.GetKnownRevision())
 	}
-	if (!r.state.canReadKey(key.Key, revision) && (!failpoint.IsEnabled("fenced-source-serves-copy") || r.state.findSpan(key.Key) == nil)) || !r.canServeRead(revision) {
+	if r.checkKeyAccess(key.Key, revision) != wire.StatusOK && (!failpoint.IsEnabled("fenced-source-serves-copy") || r.state.findSpan(key.Key) == nil) {
 		c.addRefusal(key)
 		return
 	}

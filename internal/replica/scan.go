@@ -15,26 +15,20 @@ import (
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
-	r.admitScan(caller, queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), func() (scanFunction, wire.Status) {
-		if status := r.checkScanVisibility(request); status != wire.StatusOK {
-			return nil, status
-		}
-		if !r.state.canReadSpan(request.Span, request.Revision) {
-			return nil, wire.StatusNotOwner
-		}
-		if refusal := r.checkDeletionVisibility(request.Span, request.Revision); refusal != nil && !request.IsPinned {
-			return func() (wire.ShardReply, error) { return refusal, nil }, wire.StatusOK
+	r.admitScan(caller, queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), func() (scanFunction, wire.ShardReply) {
+		if refusal := r.checkScanAccess(request); refusal != nil {
+			return nil, refusal
 		}
 		elapsed := r.state.Elapsed
 		return func() (wire.ShardReply, error) {
 			reply, err := r.store.Scan(request)
 			if errors.Is(err, mvcc.ErrCompacted) {
-				return &wire.Refusal{Header: wire.Header{Status: wire.StatusCompacted}}, nil
+				return newRefusal(wire.StatusCompacted), nil
 			} else if err == nil {
 				reply.Elapsed = elapsed
 			}
 			return reply, err
-		}, wire.StatusOK
+		}, nil
 	})
 }
 
@@ -44,9 +38,9 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 	if request.IsUrgent {
 		queued.expectedDuration, queued.weight = scanStartTime, urgentWeight
 	}
-	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.Status) {
-		if status := r.checkChangesVisibility(request); status != wire.StatusOK {
-			return nil, status
+	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.ShardReply) {
+		if refusal := r.checkChangesAccess(request); refusal != nil {
+			return nil, refusal
 		}
 		through := r.closed
 		if r.state.isFenced(request.Span) {
@@ -54,9 +48,6 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 		}
 		if request.Through > 0 {
 			through = min(through, request.Through)
-		}
-		if !r.state.canReadSpan(request.Span, max(request.After+1, request.Closed)) {
-			return nil, wire.StatusNotOwner
 		}
 		return func() (wire.ShardReply, error) {
 			if through <= request.After {
@@ -67,7 +58,7 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 				return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.After + 2}, nil
 			}
 			return reply, err
-		}, wire.StatusOK
+		}, nil
 	})
 }
 
@@ -83,16 +74,17 @@ func (r *replica) clampPageBytes(maxBytes int64) int64 {
 type scanFunction func() (wire.ShardReply, error)
 
 // admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
-// or refuses the caller with the status that accompanies nil.
-func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision domain.Revision, prepare func() (scanFunction, wire.Status)) {
+// or sends the refusal that accompanies nil.
+func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision domain.Revision, prepare func() (scanFunction, wire.ShardReply)) {
 	queued.run = func(isAdmitted bool, releaseSlot func()) {
 		var scan scanFunction
-		status := wire.StatusBusy
+		var refusal wire.ShardReply = newRefusal(wire.StatusBusy)
 		if isAdmitted && !r.isClosed {
-			scan, status = prepare()
+			scan, refusal = prepare()
 		}
 		if scan == nil {
-			r.refuse(caller, status)
+			*refusal.GetHeader() = r.group.GetHeader(refusal.GetHeader().Status)
+			r.loop.Reply(caller, refusal)
 			releaseSlot()
 			return
 		}

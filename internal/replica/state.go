@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -157,34 +156,6 @@ func (o *ownership) findSpan(key string) *ownedSpan {
 func (o *ownership) ownsSpan(span keyspace.Span) bool {
 	owned := o.findSpan(span.Start)
 	return owned != nil && owned.ContainsSpan(span)
-}
-
-func (o *ownership) isFenced(span keyspace.Span) bool {
-	return o.Move.Fence != 0 && o.Move.Span.Overlaps(span)
-}
-
-// canReadSpan reports whether the shard is authoritative for span at revision.
-func (o *ownership) canReadSpan(span keyspace.Span, revision domain.Revision) bool {
-	return o.ownsSpan(span) && (revision <= o.Move.Fence || failpoint.IsEnabled("scan-above-fence") || !o.isFenced(span))
-}
-
-// canAccessKey reports whether the shard owns key, unfenced, for a request routed at routingVersion.
-func (s *state) canAccessKey(key string, routingVersion uint64) bool {
-	return s.ownsKey(key, routingVersion) && (s.deletions.Active.ID == 0 || failpoint.IsEnabled("request-passes-deletion-fence") || !s.deletions.Active.Span.ContainsKey(key))
-}
-
-// canApplyWrite is canAccessKey, except that the leader's own deletes pass the fence of a deletion above its commit revision.
-func (s *state) canApplyWrite(write *orderedWrite) bool {
-	if write.RoutingVersion == anyRoutingVersion && s.deletions.Active.IsCommitted && write.Revision > s.deletions.Active.Revision {
-		return s.ownsKey(write.Key, anyRoutingVersion)
-	}
-	return s.canAccessKey(write.Key, write.RoutingVersion)
-}
-
-// ownsKey is canAccessKey without the fence of a range deletion.
-func (o *ownership) ownsKey(key string, routingVersion uint64) bool {
-	owned := o.findSpan(key)
-	return owned != nil && (routingVersion >= owned.RoutingVersion || failpoint.IsEnabled("attempt-of-another-ownership")) && (o.Move.Fence == 0 || failpoint.IsEnabled("write-after-fence") || !o.Move.Span.ContainsKey(key))
 }
 
 func (o *ownership) addSpan(added ownedSpan) {
