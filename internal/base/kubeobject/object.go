@@ -2,7 +2,7 @@
 //
 // It reads well-formed protobuf and JSON. Every other value is opaque: an encrypted, compressed or malformed one, CBOR,
 // and any future encoding. An opaque value may have any owners and may be terminating, so the fields are reachable only
-// through an Object, and Parse returns none for such a value.
+// through an Object, and Parse returns none for such a value. A View reads what selectors test, and reports Unknown instead.
 //
 // The package has no state. An Object is immutable, and shares the memory of its value.
 package kubeobject
