@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 		Short:        "Simulate a kshard cluster under random faults and check every answer",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newReplayCommand())
+	root.AddCommand(newRunCommand(), newReplayCommand(), newScaleCommand())
 	return root
 }
 

@@ -1,0 +1,213 @@
+// Package scale runs the production protocol code of a large cluster on simulated time, and counts its messages and packets.
+//
+// Unlike package simulation, it injects no random faults, and it models what a packet costs: a node batches, defers and polls
+// as package transport does, and each socket call occupies its loop. The network and background work take time too. Protocol code
+// takes none, except with Options.ChargesCoordinators, so latencies are lower bounds. Without that option, a seed determines a run.
+//
+// A Cluster is not safe for concurrent use.
+package scale
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/server/node"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const (
+	zoneCount    = 3
+	replicaCount = 3
+	// waitTimeout bounds the simulated time of a step that waits for the cluster.
+	waitTimeout          = 2 * time.Minute
+	totalValueCacheBytes = 1 << 30
+)
+
+// Options describe a Cluster. Its nodes have one role each, and are spread evenly over three zones.
+type Options struct {
+	Seed                                                         uint64
+	CoordinatorCount, StorageNodeCount, GatewayCount, ShardCount int
+	// WideShardCount is the number of shards of the type pods. Each other type has four.
+	WideShardCount int
+	// RoundTrip and DiskDelay are the means of a network round trip and of a piece of background work.
+	RoundTrip, DiskDelay time.Duration
+	// ChargesCoordinators makes each batch of a coordinator last as long in simulated time as its code has taken on this machine.
+	ChargesCoordinators bool
+	// BalancerTrafficFactor is tuning.Balancer.TrafficFactor. Zero disables the balancer.
+	BalancerTrafficFactor int64
+}
+
+// NewOptions returns the options of a cluster with six coordinators and three storage nodes for each shard.
+func NewOptions(shardCount, gatewayCount int) Options {
+	return Options{
+		Seed: 1, CoordinatorCount: 6, StorageNodeCount: replicaCount * shardCount, GatewayCount: gatewayCount, ShardCount: shardCount,
+		WideShardCount: min(shardCount, 100), RoundTrip: 500 * time.Microsecond, DiskDelay: 500 * time.Microsecond,
+	}
+}
+
+// Cluster is a simulated cluster and its clients.
+type Cluster struct {
+	options Options
+	world   *world.World
+	records []cluster.Node
+	// processes holds the latest process of node i+1 at index i, and retiredProcesses the earlier ones.
+	processes, retiredProcesses []*process
+	encodingBuffer              []byte
+	// err is the first halt or wrong answer.
+	err error
+	workload
+	measurement
+}
+
+// Start starts all nodes. The cluster forms once simulated time passes, as in WaitUntilReady.
+func Start(options Options) (*Cluster, error) {
+	if min(options.CoordinatorCount, options.GatewayCount, options.ShardCount) < 1 || options.StorageNodeCount < replicaCount {
+		return nil, fmt.Errorf("a cluster needs a coordinator, a gateway, a shard and %d storage nodes", replicaCount)
+	}
+	if options.RoundTrip < 0 || options.DiskDelay < 0 {
+		return nil, errors.New("the round trip and the disk delay must not be negative")
+	}
+	c := &Cluster{options: options, world: world.New(options.Seed), workload: workload{acknowledgedRevisions: map[string]domain.Revision{}}}
+	c.addRecords(cluster.RoleCoordinator, options.CoordinatorCount)
+	c.addRecords(cluster.RoleStorage, options.StorageNodeCount)
+	c.addRecords(cluster.RoleGateway, options.GatewayCount)
+	c.StartMeasurement()
+	for _, record := range c.records {
+		p, err := c.startProcess(record, vfs.NewCrashableMem(), world.BootRecord{})
+		if err != nil {
+			return nil, err
+		}
+		c.processes = append(c.processes, p)
+	}
+	c.generateLoad()
+	return c, nil
+}
+
+func (c *Cluster) addRecords(role cluster.Role, count int) {
+	for range count {
+		id := domain.NodeID(len(c.records) + 1)
+		c.records = append(c.records, cluster.Node{ID: id, Roles: []cluster.Role{role}, Zone: getZone(int(id)), PeerAddress: fmt.Sprint("node", id, ":1")})
+	}
+}
+
+func getZone(index int) string { return fmt.Sprint("zone-", index%zoneCount) }
+
+func (c *Cluster) startProcess(record cluster.Node, fs *vfs.MemFS, bootRecord world.BootRecord) (*process, error) {
+	p := &process{cluster: c, record: record, fs: fs, bootRecord: bootRecord, links: map[domain.NodeID]*link{}}
+	p.loop = eventloop.New(record.ID, p, rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), slog.New(logCounter{&c.measurement}))
+	p.loop.Tuning.Balancer.TrafficFactor = max(c.options.BalancerTrafficFactor, 1)
+	options := node.Options{
+		Nodes: c.records, KeyPrefix: keyspace.DefaultPrefix, FS: fs, Directory: "/data",
+		ValueCacheBytes: totalValueCacheBytes / int64(max(c.options.StorageNodeCount, 256)), AdjustPebbleOptions: world.DisableBackgroundWork,
+		Settings: cluster.Settings{
+			ReplicaCount: replicaCount, InitialShardCount: c.options.ShardCount, InitialStorageNodeCount: c.options.StorageNodeCount,
+			MinRetention: 30 * time.Minute, IsBalancerEnabled: c.options.BalancerTrafficFactor > 0,
+		},
+	}
+	options.Replication.WriteBuffers, options.Replication.BootRecord = engine.NewPool(world.MemTableBytes), &p.bootRecord
+	options.Replication.GetFileIdentity = func(string, string) (string, error) { return "0", nil }
+	if record.HasRole(cluster.RoleGateway) {
+		p.loop.SetTickSource(p)
+	}
+	var err error
+	if p.node, err = node.Start(p.loop, options); err != nil {
+		return nil, fmt.Errorf("start node %d: %w", record.ID, err)
+	}
+	p.postEvent(func() {})
+	return p, nil
+}
+
+func (c *Cluster) recordError(err error) { c.err = cmp.Or(c.err, err) }
+
+func (c *Cluster) listGateways() []*process {
+	return c.processes[c.options.CoordinatorCount+c.options.StorageNodeCount:]
+}
+
+// RunFor advances the simulated time. It returns the first halt of a node or wrong answer since Start.
+func (c *Cluster) RunFor(duration time.Duration) error {
+	c.world.RunUntil(duration, func() bool { return c.err != nil })
+	return c.err
+}
+
+// waitUntil advances the simulated time in steps of interval until check returns nil.
+func (c *Cluster) waitUntil(interval time.Duration, check func() error) error {
+	deadline := c.world.GetTime() + waitTimeout
+	for err := check(); err != nil; err = check() {
+		if c.world.GetTime() >= deadline {
+			return fmt.Errorf("timeout after %v: %w", waitTimeout, err)
+		}
+		if err := c.RunFor(interval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitUntilReady returns once all running nodes are ready.
+func (c *Cluster) WaitUntilReady() error {
+	return c.waitUntil(100*time.Millisecond, func() error {
+		for _, p := range c.processes {
+			if err := p.node.CheckReadiness(); err != nil && p.state == stateRunning {
+				return fmt.Errorf("node %d is not ready: %w", p.record.ID, err)
+			}
+		}
+		return nil
+	})
+}
+
+// StopNodes stops the selected coordinators and storage nodes. Silent ones drop packets instead of refusing connections.
+// The gateways stay up, since clients would carry their load over to the others.
+func (c *Cluster) StopNodes(isSilent bool, isSelected func(cluster.Node) bool) {
+	for _, p := range c.processes {
+		if !p.record.HasRole(cluster.RoleGateway) && isSelected(p.record) {
+			if p.state = stateKilled; isSilent {
+				p.state = stateSilent
+			}
+		}
+	}
+}
+
+// IsInFirstZone selects one of the three zones for StopNodes.
+func IsInFirstZone(record cluster.Node) bool { return record.Zone == getZone(0) }
+
+// RestartNodes starts all stopped nodes as after a loss of power.
+func (c *Cluster) RestartNodes() error {
+	for index, p := range c.processes {
+		if p.state != stateRunning {
+			p.bootRecord.RestartMachine()
+			restarted, err := c.startProcess(p.record, p.fs.CrashClone(vfs.CrashCloneCfg{}), p.bootRecord)
+			if err != nil {
+				return err
+			}
+			c.processes[index], c.retiredProcesses = restarted, append(c.retiredProcesses, p)
+		}
+	}
+	return nil
+}
+
+// Close releases the databases and goroutines of all processes.
+func (c *Cluster) Close() {
+	c.SetLoad(0, 0)
+	processes := slices.Concat(c.processes, c.retiredProcesses)
+	openCount := len(processes)
+	for _, p := range processes {
+		p.startClosing()
+		p.postEvent(func() { p.node.Close(func() { openCount-- }) })
+	}
+	c.world.RunUntil(time.Second, func() bool { return openCount == 0 })
+	for _, p := range processes {
+		p.loop.Close()
+	}
+}
