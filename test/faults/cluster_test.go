@@ -40,7 +40,7 @@ const (
 type clusterOptions struct {
 	shardCount, storageNodeCount int
 	gatewayCount                 int
-	// replicaCount is also the number of coordinators. The default is 3.
+	// replicaCount is also the number of coordinators, unless coordinatorZones is longer. The default is 3.
 	replicaCount int
 	// diskBytes, if not zero, gives each coordinator and storage node a disk of that size.
 	diskBytes int64
@@ -132,7 +132,7 @@ func listNodeRecords(options clusterOptions) (records []cluster.Node) {
 			records = append(records, record)
 		}
 	}
-	addNodes(options.replicaCount, coordinatorRole, options.coordinatorZones)
+	addNodes(max(options.replicaCount, len(options.coordinatorZones)), coordinatorRole, options.coordinatorZones)
 	if options.hasCombinedRoles {
 		for index := range records {
 			records[index].Roles = append(records[index].Roles, storageRole, gatewayRole)

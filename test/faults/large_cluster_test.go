@@ -55,3 +55,20 @@ func TestLargeClusterSurvivesDeadNodesAndAZoneCut(t *testing.T) {
 	}
 	requireNoClientError(t, report)
 }
+
+func TestZonesRestartInTurnWithoutAFailedRequest(t *testing.T) {
+	zones := slices.Repeat(threeZones, 2)
+	c := startCluster(t, clusterOptions{shardCount: 4, storageNodeCount: 6, coordinatorZones: zones, storageZones: zones, settings: map[string]string{"min_retention": "1m"}})
+	report := c.runUnderLoad(c.newLoadConfig(), func() {
+		c.runSubcommand("split", "pods", "--parts", "4")
+		for _, zone := range threeZones {
+			c.runSubcommand("status", "--wait-until-safe", "1m", "--zone", zone)
+			nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Zone != zone })
+			stopNodes(nodes...)
+			time.Sleep(2 * time.Second)
+			startNodes(nodes...)
+		}
+		c.waitUntilHealthy()
+	})
+	requireNoClientError(t, report)
+}

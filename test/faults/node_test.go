@@ -53,10 +53,17 @@ func (n *node) pauseProcess()  { n.process.SendSignal(n.t, syscall.SIGSTOP) }
 func (n *node) resumeProcess() { n.process.SendSignal(n.t, syscall.SIGCONT) }
 
 // stopProcess stops the node gracefully and requires exit code 0.
-func (n *node) stopProcess() {
-	n.process.SendSignal(n.t, syscall.SIGTERM)
-	require.Zero(n.t, n.process.WaitForExit(n.t), "exit code of %s", n)
-	n.process = nil
+func (n *node) stopProcess() { stopNodes(n) }
+
+// stopNodes sends SIGTERM to all nodes before it waits for any.
+func stopNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.process.SendSignal(n.t, syscall.SIGTERM)
+	}
+	for _, n := range nodes {
+		require.Zero(n.t, n.process.WaitForExit(n.t), "exit code of %s", n)
+		n.process = nil
+	}
 }
 
 // requireHalt waits until the node has stopped itself with an error that contains expectedCause.
