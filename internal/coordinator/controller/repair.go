@@ -17,7 +17,7 @@ const (
 	// At most minConcurrentRepairs groups, or one for every nodesPerRepair nodes if that is more,
 	// copy a replica to another node at the same time.
 	minConcurrentRepairs = 3
-	nodesPerRepair       = 50
+	nodesPerRepair       = 6
 	// crashLoopLevel is the penalty level from which a node loses its replicas even if it is never dead.
 	crashLoopLevel = 3
 )

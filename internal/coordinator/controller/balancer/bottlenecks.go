@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// SustainedRoundCount is the number of monitoring rounds for which a resource must be near its limit,
 	// and keys must have had their traffic, before stored data is copied.
 	SustainedRoundCount = 10
+	// saturatedRoundCount replaces it for a CPU at saturatedUtilization while the whole cluster's load is new.
+	saturatedRoundCount  = 3
+	saturatedUtilization = 0.95
 	// copyBytesPerRound is what a throttled move copies in one monitoring round. A move may take as long as
 	// its bottleneck has lasted, which is the best estimate of how long that would continue.
 	copyBytesPerRound = 48 << 20
@@ -55,6 +59,16 @@ type bottleneck struct {
 	getUtilization func(domain.NodeID) float64
 }
 
+// isLoadNew reports whether the cluster had less than half of its traffic SustainedRoundCount rounds ago.
+func (p *planner) isLoadNew() bool {
+	return 2*p.EarlierProfile.GetLoad(keyspace.Span{})[Requests] < p.Profile.GetLoad(keyspace.Span{})[Requests]
+}
+
+func (p *planner) isSustained(b bottleneck) bool {
+	return b.HighRoundCount >= SustainedRoundCount ||
+		b.getUtilization != nil && b.Utilization >= saturatedUtilization && b.HighRoundCount >= saturatedRoundCount && p.isLoadNew()
+}
+
 // listBottlenecks returns the bottlenecks that justify a move, the cheapest to relieve first.
 func (p *planner) listBottlenecks() []bottleneck {
 	var growing, sustained []bottleneck
@@ -78,7 +92,7 @@ func (p *planner) listBottlenecks() []bottleneck {
 		}
 	}
 	return slices.DeleteFunc(append(growing, sustained...), func(b bottleneck) bool {
-		return !b.isNearLimit() || b.load < minLoad[b.dimension] || (b.dimension != Growth && b.HighRoundCount < SustainedRoundCount)
+		return !b.isNearLimit() || b.load < minLoad[b.dimension] || (b.dimension != Growth && !p.isSustained(b))
 	})
 }
 
@@ -115,8 +129,12 @@ func (p *planner) relieveBottlenecks() {
 			},
 			isUseful: func(move Move, load Load) bool {
 				if b.dimension != Growth {
+					earlierProfile := p.EarlierProfile
+					if b.getUtilization != nil && p.isLoadNew() {
+						earlierProfile = p.PreviousProfile
+					}
 					return load[b.dimension] > minRemainingFraction*p.PreviousProfile.GetLoad(move.Span)[b.dimension] &&
-						p.Profile.isLoadSteady(p.EarlierProfile, move.Span, b.dimension)
+						p.Profile.isLoadSteady(earlierProfile, move.Span, b.dimension)
 				}
 				return load[StoredBytes] <= maxNewSeconds*load[Growth] && !p.mixesTypes(move.Span, move.Destination) &&
 					(load[Growth] >= 2*minReliefFraction*b.load || (!p.cutsType(move.Start) && !p.cutsType(move.End))) &&

@@ -38,13 +38,15 @@ type clusterModel struct {
 	peakNodeBytes float64
 	// These are the limits of a node's disk in bytes, of its CPU in Work, and of a shard's log in Writes.
 	diskCapacity, cpuCapacity, logCapacity float64
+	// rateFactor multiplies the reference rates.
+	rateFactor float64
 }
 
-// newClusterModel returns the first layout of 12 shards, whose replicas rotate through nodeCount nodes.
-func newClusterModel(nodeCount int) *clusterModel {
+// newClusterModel returns the first layout of shardCount shards, whose replicas rotate through nodeCount nodes.
+func newClusterModel(shardCount, nodeCount int) *clusterModel {
 	m := &clusterModel{
-		Input: newInput(12, nil), random: rand.New(rand.NewPCG(1, 1)), remainingBytes: map[Move]float64{},
-		diskCapacity: 16e9, cpuCapacity: 800_000, logCapacity: 35_000,
+		Input: newInput(shardCount, nil), random: rand.New(rand.NewPCG(1, 1)), remainingBytes: map[Move]float64{},
+		diskCapacity: 16e9, cpuCapacity: 800_000, logCapacity: 35_000, rateFactor: 1,
 	}
 	m.Routing = m.Routing.Assign(newSpan("events"), 2).Assign(newSpan("leases"), 3).Assign(newSpan("pods"), 4)
 	for index := range m.Shards {
@@ -94,9 +96,9 @@ func (m *clusterModel) runReferenceLoad(data *dataset.Dataset, duration time.Dur
 	}
 	m.runLoad(duration, func() Point {
 		if m.random.IntN(2) == 0 {
-			return newWritePoint(drawKey(0.3, 0.3), 2*25_000)
+			return newWritePoint(drawKey(0.3, 0.3), 2*25_000*m.rateFactor)
 		}
-		return Point{drawKey(0.05, 0.13), Load{Requests: 2 * 150_000}}
+		return Point{drawKey(0.05, 0.13), Load{Requests: 2 * 150_000 * m.rateFactor}}
 	})
 }
 

@@ -36,7 +36,7 @@ func TestFillMovesLittleAndTheReferenceLoadNothing(t *testing.T) {
 		for _, nodeCount := range []int{6, 12} {
 			t.Run(fmt.Sprintf("ordered=%t/nodes=%d", isOrdered, nodeCount), func(t *testing.T) {
 				t.Parallel()
-				m, data := newClusterModel(nodeCount), newReferenceDataset(t)
+				m, data := newClusterModel(12, nodeCount), newReferenceDataset(t)
 				m.fillCluster(data, 70_000, isOrdered)
 				moveCount := m.countMoves()
 				m.runReferenceLoad(data, 5*time.Minute)
@@ -54,7 +54,7 @@ func TestFillMovesLittleAndTheReferenceLoadNothing(t *testing.T) {
 
 func TestNothingMovesOnceAllDisksAreLowOnSpace(t *testing.T) {
 	const meanNodeBytes = referenceBytes / 2
-	m, data := newClusterModel(6), newReferenceDataset(t)
+	m, data := newClusterModel(12, 6), newReferenceDataset(t)
 	m.diskCapacity = 0.9 * meanNodeBytes
 	m.fillCluster(data, 60_000, true)
 	require.True(t, m.Shards[0].IsLowOnSpace && m.Shards[1].IsLowOnSpace, "the fill has used all disks")
@@ -72,7 +72,7 @@ func formatKey(typeName string, namespace int) string {
 
 // newSmallModel returns a cluster with byteCount bytes of one type.
 func newSmallModel(nodeCount int, typeName string, byteCount float64) *clusterModel {
-	m := newClusterModel(nodeCount)
+	m := newClusterModel(12, nodeCount)
 	for namespace := range namespaceCount {
 		m.blocks = append(m.blocks, newStoredPoint(formatKey(typeName, namespace), byteCount/namespaceCount))
 	}
@@ -142,4 +142,18 @@ func TestAddedShardIsUsedOnlyWhenNeeded(t *testing.T) {
 	require.Zero(t, m.countMoves())
 	m.runUniformWrites(2*time.Minute, "pods", 20_000)
 	require.Equal(t, []domain.ShardID{4, 13}, ListOwners(m.Routing, newSpan("pods")))
+}
+
+// Each node has about one core. The load is four times the reference rates.
+func TestOverloadedFreshClusterSpreadsWithinAMinute(t *testing.T) {
+	data, err := dataset.New(dataset.Config{Prefix: layout.Prefix, ObjectCount: 500_000, PodFraction: dataset.DefaultPodFraction, ValueSize: objectBytes})
+	require.NoError(t, err)
+	m := newClusterModel(100, 300)
+	m.fillCluster(data, 170_000, false)
+	m.cpuCapacity, m.rateFactor, m.now = 100_000, 4, 0
+	for m.runReferenceLoad(data, roundInterval); m.getPeakUtilization() >= 1 && m.now < 10*time.Minute; {
+		m.runReferenceLoad(data, roundInterval)
+	}
+	t.Log(m)
+	require.LessOrEqual(t, m.now, time.Minute)
 }
