@@ -13,13 +13,15 @@ func init() { addCommand(newBackupCommand) }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup PATH",
-		Short: "Save a running cluster to a file, at one revision",
+		Use:   "backup LOCATION",
+		Short: "Save a running cluster to a file or to object storage",
 		Long: `Save every object of a running cluster, at one revision, to a compressed and checksummed file.
 The file holds Secrets as the API servers stored them, and is private to its owner. With several
 endpoints, a gateway may fail meanwhile.
 
-PATH is replaced only when the backup is complete, and only if it holds an earlier backup of the
+` + locationHelp + `
+
+LOCATION is replaced only when the backup is complete, and only if it holds an earlier backup of the
 same cluster. A backup without objects never replaces one with objects.
 
 --revision and --time save a past state, as far back as the retained history reaches.`,
@@ -28,7 +30,7 @@ same cluster. A backup without objects never replaces one with objects.
   kshard backup before-deletion.backup --time 10m --endpoints 10.0.0.7:2379`,
 		Args: cobra.ExactArgs(1),
 	}
-	connection := addConnectionFlags(command)
+	connection, key := addConnectionFlags(command), addKeyFlag(command)
 	var options transfer.BackupOptions
 	var pastTime pastTimeFlag
 	command.Flags().Int64Var((*int64)(&options.Revision), "revision", 0, "save the state at this past revision (a resourceVersion)")
@@ -38,6 +40,13 @@ same cluster. A backup without objects never replaces one with objects.
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("revision") && options.Revision <= 0 {
 			return fmt.Errorf("--revision is %d, but must be positive", options.Revision)
+		}
+		target, err := openTarget(command, arguments[0], key.key)
+		if err != nil {
+			return err
+		}
+		if target.Stream != nil {
+			command.SetOut(command.ErrOrStderr()) // The summary must not follow the backup.
 		}
 		reporter := newTransferReporter(command)
 		cluster, err := connection.connectCluster(command.Context())
@@ -51,7 +60,7 @@ same cluster. A backup without objects never replaces one with objects.
 				return fmt.Errorf("--time %s: %w", &pastTime, err)
 			}
 		}
-		result, err := cluster.WriteBackup(command.Context(), arguments[0], options, reporter)
+		result, err := cluster.WriteBackup(command.Context(), target, options, reporter)
 		return reporter.printResult("saved", result, err)
 	}
 	return command

@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
@@ -24,7 +26,7 @@ type shardRecovery struct {
 	// confirmation is the operator's code. Unlike the controller's, it also covers the backup.
 	confirmation string
 	// file and source are nil without --backup.
-	file               *transfer.File
+	file               *backup.File
 	source             *transfer.FillSource
 	cluster            *transfer.Cluster
 	allowsOtherCluster bool
@@ -45,11 +47,12 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 		Args: cobra.ExactArgs(1),
 	}
 	r := &shardRecovery{goalFlags: goalFlags{connectionFlags: addConnectionFlags(command)}}
-	backupPath := command.Flags().String("backup", "", "take the shard's objects from the backup at `PATH`; its keys are refused until all are written")
+	backupPath := command.Flags().String("backup", "", "take the shard's objects from the backup at `LOCATION`; its keys are refused until all are written")
 	command.Flags().BoolVar(&r.request.IsEmpty, "empty", false, "start the new shard without any key")
 	command.Flags().StringVar(&r.confirmation, "confirm", "", confirmHelp)
 	command.Flags().BoolVar(&r.allowsOtherCluster, "allow-other-cluster", false, "accept a --backup with another cluster ID")
 	r.addAcceptFlag(command)
+	key := addKeyFlag(command)
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("SHARD", arguments[0])
@@ -63,15 +66,15 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 		}
 		defer r.cluster.Close()
 		if command.Flags().Changed("backup") {
-			return r.recoverFromBackup(command, *backupPath)
+			return r.recoverFromBackup(command, *backupPath, key.key)
 		}
 		return r.replaceShard(command)
 	}
 	return command
 }
 
-func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string) (err error) {
-	r.file, err = transfer.OpenFile(path)
+func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, key *encryption.Key) (err error) {
+	r.file, err = openBackup(command, path, key)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
@@ -20,12 +21,13 @@ type restoreFlags struct {
 	isVerifyOnly, isToEtcd, allowsPartial bool
 	bumpValidity                          time.Duration
 	minRevision                           int64
+	key                                   *keyFlag
 	merge                                 *mergeFlags
 }
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore (PATH | --abort)",
+		Use:   "restore (LOCATION | --abort)",
 		Short: "Load a backup into an empty cluster or etcd, or a part of it into a cluster in use",
 		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
 remaining TTLs, new revisions start above all earlier clusters', and old watches and continue
@@ -38,14 +40,16 @@ With --namespace or --prefix, the cluster stays in use. The selected objects are
 writes, which watches see. Nothing is deleted, and nothing is overwritten without --overwrite.
 
 In both cases, stop every kube-controller-manager first. Its garbage collector remembers deleted
-owners, and would delete their restored dependents.`,
+owners, and would delete their restored dependents.
+
+` + locationHelp,
 		Example: `  kshard restore kshard.backup --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --verify-only
   kshard restore kshard.backup --namespace shop --dry-run --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --to-etcd --endpoints 10.0.1.1:2379`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags, isAbort := &restoreFlags{connectionFlags: addConnectionFlags(command)}, addAbortFlag(command)
+	flags, isAbort := &restoreFlags{connectionFlags: addConnectionFlags(command), key: addKeyFlag(command)}, addAbortFlag(command)
 	command.Flags().BoolVar(&flags.isVerifyOnly, "verify-only", false, "check the whole file, and contact no cluster")
 	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, minRevisionHelp)
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
@@ -63,7 +67,7 @@ owners, and would delete their restored dependents.`,
 		}
 		switch {
 		case *isAbort == (len(arguments) == 1):
-			return errors.New("pass either the PATH of a backup or --abort")
+			return errors.New("pass either the LOCATION of a backup or --abort")
 		case command.Flags().Changed("bump-validity") && !flags.isToEtcd:
 			return errors.New("--bump-validity needs --to-etcd")
 		case flags.bumpValidity <= 0 || flags.bumpValidity > transfer.MaxBumpValidity:
@@ -76,9 +80,9 @@ owners, and would delete their restored dependents.`,
 	return command
 }
 
-func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
+func (f *restoreFlags) runRestore(command *cobra.Command, location string) error {
 	ctx, reporter := command.Context(), newTransferReporter(command)
-	file, err := transfer.OpenFile(path)
+	file, err := openBackup(command, location, f.key.key)
 	if err != nil {
 		return err
 	}
@@ -88,7 +92,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 		return errors.New("the backup is partial; pass --allow-partial to load it without the missing keys")
 	}
 	if f.isVerifyOnly {
-		result, err := file.Verify(ctx, reporter)
+		result, err := transfer.VerifyFile(ctx, file, reporter)
 		return reporter.printResult("verified", result, err)
 	}
 	if f.isToEtcd {
@@ -115,7 +119,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 	return reporter.printResult("restored", result, err)
 }
 
-func reportManifest(reporter transfer.Reporter, file *transfer.File) {
+func reportManifest(reporter transfer.Reporter, file *backup.File) {
 	reporter.ReportMessage("backup of cluster %x at revision %d, started %s", file.Manifest.ClusterID, file.Manifest.Revision, file.Manifest.StartTime.Format(time.RFC3339))
 	transfer.ReportMissingSpans(reporter, file.Manifest)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
@@ -45,7 +46,7 @@ func (f *mergeFlags) parseSelection() error {
 	return nil
 }
 
-func (f *restoreFlags) runMerge(command *cobra.Command, cluster *transfer.Cluster, file *transfer.File, reporter transfer.Reporter) error {
+func (f *restoreFlags) runMerge(command *cobra.Command, cluster *transfer.Cluster, file *backup.File, reporter transfer.Reporter) error {
 	options, output := f.merge.options, command.OutOrStdout()
 	options.AllowsPartial = f.allowsPartial
 	options.ReportAction = func(key string, action transfer.Action) {

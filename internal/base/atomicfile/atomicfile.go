@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
+	"regexp"
 	"syscall"
 )
 
@@ -31,41 +31,79 @@ func WriteStream(path string, checkTarget func() error, produce func(io.Writer) 
 	if err := checkTarget(); err != nil {
 		return err
 	}
-	prefix := "." + filepath.Base(path) + "-partial-"
-	removeAbandonedFiles(filepath.Dir(path), prefix)
-	file, err := os.CreateTemp(filepath.Dir(path), prefix+"*")
+	RemoveAbandonedFiles(filepath.Dir(path), filepath.Base(path))
+	return writeTemporaryFile(path, produce, func(temporaryPath string) error {
+		if err := checkTarget(); err != nil {
+			return err
+		}
+		return os.Rename(temporaryPath, path)
+	})
+}
+
+// Create is Write, but fails with fs.ErrExist if path exists. It leaves RemoveAbandonedFiles to the caller.
+func Create(path string, data []byte) error {
+	produce := func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}
+	return writeTemporaryFile(path, produce, func(temporaryPath string) error {
+		if err := os.Link(temporaryPath, path); err != nil {
+			return err
+		}
+		return os.Remove(temporaryPath)
+	})
+}
+
+// CreateDirectory durably creates path, unless it exists.
+func CreateDirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(filepath.Clean(path)))
+}
+
+// writeTemporaryFile passes a synced file with the output of produce to publish, which moves it to path.
+func writeTemporaryFile(path string, produce func(io.Writer) error, publish func(temporaryPath string) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+temporaryInfix+"*")
 	if err != nil {
 		return err
 	}
 	// Sync reports the write errors. The lock must last until the rename.
 	defer func() { _ = file.Close() }()
-	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // Without locks, removeAbandonedFiles removes nothing.
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // Without locks, RemoveAbandonedFiles removes nothing.
 	if err = produce(&syncingWriter{file: file}); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {
-		err = checkTarget()
-	}
-	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = publish(file.Name())
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// removeAbandonedFiles deletes the temporary files of killed writers, as far as it can. A writer locks its file
-// before the first write, so an empty one may be in use.
-func removeAbandonedFiles(directory, prefix string) {
+const temporaryInfix = "-partial-"
+
+var temporaryNamePattern = regexp.MustCompile(`(?s)^\.(.+)` + temporaryInfix + `\d+$`)
+
+// RemoveAbandonedFiles deletes the temporary files that killed writers of targetName have left, as far as it can. An empty
+// targetName selects all. A writer locks its file before the first write, so an empty one may be in use.
+func RemoveAbandonedFiles(directory, targetName string) {
 	entries, _ := os.ReadDir(directory) // A directory may be writable but not readable.
 	for _, entry := range entries {
-		number, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
-		if _, err := strconv.ParseUint(number, 10, 64); !hasPrefix || err != nil || !entry.Type().IsRegular() {
+		match := temporaryNamePattern.FindStringSubmatch(entry.Name())
+		if match == nil || (targetName != "" && match[1] != targetName) || !entry.Type().IsRegular() {
 			continue
 		}
 		file, err := os.Open(filepath.Join(directory, entry.Name()))

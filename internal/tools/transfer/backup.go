@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -37,9 +35,8 @@ func (c *Cluster) FindRevision(ctx context.Context, pastTime time.Time) (revisio
 	}
 }
 
-// WriteBackup saves the cluster. path changes only once the backup is complete, and only if
-// checkReplacement allows it.
-func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
+// WriteBackup saves the cluster to target.
+func (c *Cluster) WriteBackup(ctx context.Context, target backup.Target, options BackupOptions, reporter Reporter) (Result, error) {
 	for {
 		revision := cmp.Or(options.Revision, c.revision)
 		manifest, err := c.buildManifest(ctx, revision, options.SkipsUnreachableShards)
@@ -49,11 +46,18 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 		if len(manifest.MissingSpans) > 0 {
 			ReportMissingSpans(reporter, manifest)
 		}
-		result, err := c.writeSnapshot(ctx, path, manifest, reporter)
+		result, isRepeatable := Result{Revision: revision}, true
+		if target.Stream != nil {
+			err = c.checkReadable(ctx, manifest)
+		}
+		if err == nil {
+			source := c.readObjectsOutside(ctx, newPageRequest(manifest), manifest.MissingSpans)
+			err, isRepeatable = target.WriteBackup(ctx, manifest, reportPages(ctx, source, &result.Totals, reporter, "saving")), target.Stream == nil
+		}
 		if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
 			c.recordBackup(ctx, manifest.StartTime, reporter)
 		}
-		if !errors.Is(err, admin.ErrRevisionRefused) {
+		if !errors.Is(err, admin.ErrRevisionRefused) || !isRepeatable {
 			return result, err
 		}
 		// A current backup must have all acknowledged writes, and one of the past no later state.
@@ -111,15 +115,13 @@ func newPageRequest(manifest backup.Manifest) ingest.Request {
 	return ingest.Request{Operation: ingest.ReadPage, ID: manifest.ClusterID, Revision: manifest.Revision}
 }
 
-func (c *Cluster) writeSnapshot(ctx context.Context, path string, manifest backup.Manifest, reporter Reporter) (Result, error) {
-	result, isEmpty := Result{Revision: manifest.Revision}, false
-	checkTarget := func() error { return checkReplacement(path, manifest, isEmpty) }
-	err := atomicfile.WriteStream(path, checkTarget, func(output io.Writer) (err error) {
-		result.Totals, err = writeVerifiedBackup(ctx, output, manifest, c.readObjectsOutside(ctx, newPageRequest(manifest), manifest.MissingSpans), reporter)
-		isEmpty = result.ObjectCount == 0
-		return err
-	})
-	return result, err
+// checkReadable returns admin.ErrRevisionRefused if a range deletion hides keys of manifest.
+func (c *Cluster) checkReadable(ctx context.Context, manifest backup.Manifest) error {
+	revision, err := c.findReadableRevision(ctx, manifest)
+	if err == nil && revision != manifest.Revision {
+		return admin.ErrRevisionRefused
+	}
+	return err
 }
 
 // recordBackup only reports a failure, because the file is complete.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // maxPutCount is the number of concurrent puts. Each object gets its own put and so its own revision.
@@ -30,7 +31,7 @@ const MaxBumpValidity = time.Hour
 // LoadFile puts the objects of file into an empty etcd, with new revisions. etcd's revision must already be at or above
 // cluster.SelectFloor. It changes nothing before it has checked the whole file. Once it has written, it returns
 // only when the clock has reached etcd's revision, also after a failure, so that any later cluster continues above it.
-func (e *Etcd) LoadFile(ctx context.Context, file *File, options LoadOptions, reporter Reporter) (Result, error) {
+func (e *Etcd) LoadFile(ctx context.Context, file *backup.File, options LoadOptions, reporter Reporter) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e.startUncheckedMonitor(ctx)
@@ -41,7 +42,7 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, options LoadOptions, re
 	if len(response.Kvs) > 0 {
 		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
 	}
-	clock, err := startFloorClock(file.getFloorEvidence(options.MinRevision))
+	clock, err := startFloorClock(getFloorEvidence(file.Manifest, options.MinRevision))
 	if err != nil {
 		return Result{}, err
 	}
@@ -49,7 +50,7 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, options LoadOptions, re
 	if err := checkBumpedRevision(revision, clock, options.BumpValidity); err != nil {
 		return Result{}, err
 	}
-	result, err := file.Verify(ctx, reporter)
+	result, err := VerifyFile(ctx, file, reporter)
 	if err != nil {
 		return result, err
 	}
@@ -78,11 +79,11 @@ func checkBumpedRevision(revision domain.Revision, clock floorClock, validity ti
 Then repeat this command within %v; --bump-validity changes that time`, revision, consequence, clock.floor+cluster.CountRevisions(validity), validity)
 }
 
-func (e *Etcd) copyObjects(ctx context.Context, file *File, reporter Reporter) error {
+func (e *Etcd) copyObjects(ctx context.Context, file *backup.File, reporter Reporter) error {
 	var expected setDigest
 	err := e.runWithFence(ctx, func(isFenceHeld clientv3.Cmp) error {
 		leases := newLeaseGranter(e)
-		_, err := visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+		_, err := visitPages(ctx, observePages(file.ReadPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
 			return leases.writeObjects(ctx, page, func(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
 				return e.createObject(ctx, object, lease, isFenceHeld)
 			})

@@ -58,7 +58,7 @@ func loadEmptyBackup(t *testing.T, revision domain.Revision, options ...grpc.Ser
 	require.NoError(t, writer.Finish())
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	file, err := OpenFile(path)
+	file, err := backup.OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
 

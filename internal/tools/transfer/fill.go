@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // fillCallKeyCount keeps a call with small objects far below the timeout of an attempt.
@@ -23,15 +24,15 @@ type FillSource struct {
 	ObjectCount int64
 	// Digest identifies the objects.
 	Digest []byte
-	file   *File
+	file   *backup.File
 	spans  []keyspace.Span
 }
 
 // OpenFillSource checks the whole file, and that the cluster can store and serve its objects in the sorted spans.
-func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
+func (c *Cluster) OpenFillSource(ctx context.Context, file *backup.File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
 	source, digest := &FillSource{file: file, spans: spans}, sha256.New()
 	saved, written, sizes := newFormatSet(c.state.GetLayout()), newFormatSet(c.state.GetLayout()), sizeCheck{cluster: c}
-	selected := source.selectObjects(observePages(file.readPages(), func(page []domain.KeyValue) {
+	selected := source.selectObjects(observePages(file.ReadPages(), func(page []domain.KeyValue) {
 		for index := range page {
 			saved.addHeader(&page[index])
 		}
@@ -60,7 +61,7 @@ func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspa
 func (c *Cluster) GetID() uint64 { return c.state.ClusterID }
 
 // IsSourceOf reports whether file is a backup of this cluster, also from before a recovery of its catalog.
-func (c *Cluster) IsSourceOf(file *File) bool {
+func (c *Cluster) IsSourceOf(file *backup.File) bool {
 	return file.Manifest.ClusterID == c.state.ClusterID || slices.Contains(c.state.FormerClusterIDs, file.Manifest.ClusterID)
 }
 
@@ -80,7 +81,7 @@ func (s *FillSource) selectObjects(source pages) pages {
 // FillShard returns nil once the successor of the lost shard holds exactly the objects of source, and accepts
 // no others. Until then it may be repeated, also with another source.
 func (c *Cluster) FillShard(ctx context.Context, shard domain.ShardID, source *FillSource, reporter Reporter) error {
-	differences := listDifferences(source.selectObjects(source.file.readPages()), func(yield func(domain.KeyValue, error) bool) {
+	differences := listDifferences(source.selectObjects(source.file.ReadPages()), func(yield func(domain.KeyValue, error) bool) {
 		for _, span := range source.spans {
 			for page, err := range c.readObjects(ctx, ingest.Request{Operation: ingest.ReadFilled, ID: c.state.ClusterID, Span: span}) {
 				if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // floorClock continues a result of cluster.SelectFloor by the monotonic clock, so a later step of the wall clock has no effect.
@@ -42,10 +43,10 @@ func (c floorClock) waitForRevision(ctx context.Context, revision domain.Revisio
 	}
 }
 
-func (f *File) getFloorEvidence(minRevision domain.Revision, readings ...cluster.ClockReading) cluster.FloorEvidence {
+func getFloorEvidence(manifest backup.Manifest, minRevision domain.Revision, readings ...cluster.ClockReading) cluster.FloorEvidence {
 	return cluster.FloorEvidence{
-		DataRevision: f.Manifest.Ceiling, MinRevision: minRevision,
-		Readings: append(readings, cluster.ClockReading{Source: "the backup's start time", Time: f.Manifest.StartTime}),
+		DataRevision: manifest.Ceiling, MinRevision: minRevision,
+		Readings: append(readings, cluster.ClockReading{Source: "the backup's start time", Time: manifest.StartTime}),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // mergePageBytes bounds the objects that a merge reads from the file in one pass.
@@ -50,7 +51,7 @@ type MergeOptions struct {
 // MergeFile writes the selected objects of file to the running cluster as ordinary client writes, and
 // verifies that they remain. It deletes nothing, and changes nothing before it has checked the whole file, that
 // kube-controller-manager is stopped, and in a dry run that it can verify the result. It is not atomic, and may be repeated. It returns the count of each action.
-func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
+func (c *Cluster) MergeFile(ctx context.Context, file *backup.File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
 	m := newMerger(c, file, options, reporter)
 	locations, err := m.checkPreconditions(ctx)
 	if err != nil {
@@ -77,7 +78,7 @@ func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOption
 	return nil, err
 }
 
-func newMerger(cluster *Cluster, file *File, options MergeOptions, reporter Reporter) *merger {
+func newMerger(cluster *Cluster, file *backup.File, options MergeOptions, reporter Reporter) *merger {
 	return &merger{
 		MergeOptions: options, cluster: cluster, file: file, reporter: reporter, counts: map[Action]int64{}, graph: newOwnershipGraph(),
 		replacedOwners: newReplacedOwners(cluster.state.GetLayout()), writtenFormats: newFormatSet(cluster.state.GetLayout()), opaqueDependents: map[string]string{},
@@ -85,7 +86,7 @@ func newMerger(cluster *Cluster, file *File, options MergeOptions, reporter Repo
 }
 
 func (m *merger) mergeObjects(ctx context.Context, locations []objectLocation, step string) error {
-	source, leases := splitPagesByType(m.cluster.state.GetLayout(), m.file.readLocations(locations, mergePageBytes)), newLeaseGranter(m.cluster.client)
+	source, leases := splitPagesByType(m.cluster.state.GetLayout(), readLocations(m.file, locations, mergePageBytes)), newLeaseGranter(m.cluster.client)
 	leases.startsAtWrite = true
 	_, err := visitPages(ctx, source, 1, m.reporter, step, func(ctx context.Context, page []domain.KeyValue) error {
 		return leases.writeObjects(ctx, page, m.mergeObject)
@@ -98,7 +99,7 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 	if err := m.checkManifest(); err != nil {
 		return nil, err
 	}
-	selected, err := m.file.locateObjects(ctx, m.Selection, m.reporter)
+	selected, err := locateObjects(ctx, m.file, m.Selection, m.reporter)
 	if err != nil {
 		return nil, err
 	} else if len(selected.unmatchedSelectors) > 0 {
@@ -176,7 +177,7 @@ func splitPagesByType(layout keyspace.Layout, source pages) pages {
 type merger struct {
 	MergeOptions
 	cluster      *Cluster
-	file         *File
+	file         *backup.File
 	reporter     Reporter
 	savedFormats *formatSet
 	// guard is nil in a dry run.

@@ -1,17 +1,16 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
-	"iter"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
-// pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
-// and an error is the last element.
-type pages = iter.Seq2[[]domain.KeyValue, error]
+type pages = backup.Pages
 
 // Totals counts objects and the size of their keys and values.
 type Totals struct {
@@ -82,6 +81,27 @@ func observePages(source pages, observe func([]domain.KeyValue)) pages {
 			}
 		}
 	}
+}
+
+// reportPages adds the pages of source to totals, and reports progress. It fails once ctx has ended.
+func reportPages(ctx context.Context, source pages, totals *Totals, reporter Reporter, step string) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for page, err := range source {
+			if err = cmp.Or(err, context.Cause(ctx)); err == nil {
+				totals.addPage(page)
+				reporter.ReportProgress(step, *totals)
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// VerifyFile reads the whole file.
+func VerifyFile(ctx context.Context, file *backup.File, reporter Reporter) (Result, error) {
+	totals, err := countPages(ctx, file.ReadPages(), reporter, "checking")
+	return Result{Totals: totals, Revision: file.Manifest.Revision}, err
 }
 
 // countPages reads all of source, and reports progress.

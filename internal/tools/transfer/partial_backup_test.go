@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
 func TestBackupFromBeforeARecoveryOmitsTheRecoveredKeys(t *testing.T) {
@@ -20,11 +22,11 @@ func TestBackupFromBeforeARecoveryOmitsTheRecoveredKeys(t *testing.T) {
 	require.Empty(t, c.listReplacedSpans(10))
 	require.Equal(t, spans, c.listReplacedSpans(9))
 
-	_, err := c.WriteBackup(t.Context(), path, BackupOptions{Revision: 9}, silentReporter{})
+	_, err := c.WriteBackup(t.Context(), newFileTarget(t, path), BackupOptions{Revision: 9}, silentReporter{})
 	require.ErrorContains(t, err, "--skip-unreachable")
-	_, err = c.WriteBackup(t.Context(), path, BackupOptions{Revision: 9, SkipsUnreachableShards: true}, silentReporter{})
+	_, err = c.WriteBackup(t.Context(), newFileTarget(t, path), BackupOptions{Revision: 9, SkipsUnreachableShards: true}, silentReporter{})
 	require.NoError(t, err)
-	file, err := OpenFile(path)
+	file, err := backup.OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
 	require.Equal(t, spans, file.Manifest.MissingSpans)
@@ -43,4 +45,11 @@ func TestPartialBackupOmitsADeletingShardWithAnUnfinishedFill(t *testing.T) {
 		return reply, err
 	})
 	require.Equal(t, filling, manifest.MissingSpans)
+}
+
+func newFileTarget(t *testing.T, path string) backup.Target {
+	t.Helper()
+	store, err := objectstore.Open(path)
+	require.NoError(t, err)
+	return backup.Target{Store: store}
 }

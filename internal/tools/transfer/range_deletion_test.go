@@ -74,9 +74,9 @@ func writePartialBackup(t *testing.T, state cluster.State, revision domain.Revis
 	state.Shards, state.Routing = []cluster.Shard{{ID: 1}, {ID: 2}}, keyspace.Table{{Shard: 1}}.Assign(keyspace.Span{Start: "m"}, 2)
 	c := connectToFakeGateway(t, state, handleCall)
 	path := filepath.Join(t.TempDir(), "partial.backup")
-	_, err := c.WriteBackup(t.Context(), path, BackupOptions{Revision: revision, SkipsUnreachableShards: true}, silentReporter{})
+	_, err := c.WriteBackup(t.Context(), newFileTarget(t, path), BackupOptions{Revision: revision, SkipsUnreachableShards: true}, silentReporter{})
 	require.NoError(t, err)
-	file, err := OpenFile(path)
+	file, err := backup.OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
 	return file.Manifest

@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // A command cannot read the API servers' configuration, so the live objects are its evidence of what they can read.
@@ -96,7 +97,7 @@ type readabilityCheck struct {
 }
 
 // checkReadability records each format of written that the API servers may be unable to read. It does not read lostSpans.
-func (c *Cluster) checkReadability(ctx context.Context, file *File, written, saved *formatSet, lostSpans []keyspace.Span) error {
+func (c *Cluster) checkReadability(ctx context.Context, file *backup.File, written, saved *formatSet, lostSpans []keyspace.Span) error {
 	if !saved.isKubernetes || len(written.exampleKeys) == 0 {
 		return nil
 	}

@@ -42,7 +42,7 @@ func checkTestReadability(t *testing.T, written, unwritten, live valuesByName, b
 		}
 		return set
 	}
-	require.NoError(t, c.checkReadability(t.Context(), &File{Manifest: backup.Manifest{ClusterID: backupClusterID}}, newSet(written), newSet(written, unwritten), nil))
+	require.NoError(t, c.checkReadability(t.Context(), &backup.File{Manifest: backup.Manifest{ClusterID: backupClusterID}}, newSet(written), newSet(written, unwritten), nil))
 	return c.Checklist.checkVerified(silentReporter{})
 }
 

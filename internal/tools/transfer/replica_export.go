@@ -27,9 +27,8 @@ func ExportReplica(ctx context.Context, path, keyPrefix string, revision domain.
 		}
 		return nil
 	}
-	err := atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) (err error) {
-		result.Totals, err = writeVerifiedBackup(ctx, output, manifest, decodeValues(stored), reporter)
-		return err
+	err := atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error {
+		return backup.WriteVerified(output, manifest, reportPages(ctx, decodeValues(stored), &result.Totals, reporter, "saving"))
 	})
 	return result, err
 }

@@ -10,17 +10,18 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // Restore loads file into the empty cluster, which then continues above minRevision and above every earlier
 // cluster; see cluster.SelectFloor. It changes nothing before it has checked the clocks and the whole file.
-func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Revision, reporter Reporter) (Result, error) {
+func (c *Cluster) Restore(ctx context.Context, file *backup.File, minRevision domain.Revision, reporter Reporter) (Result, error) {
 	result := Result{Revision: file.Manifest.Revision}
 	reading, err := c.readGatewayClock(ctx)
 	if err != nil {
 		return result, err
 	}
-	clock, err := startFloorClock(file.getFloorEvidence(minRevision, reading))
+	clock, err := startFloorClock(getFloorEvidence(file.Manifest, minRevision, reading))
 	if err != nil {
 		return result, err
 	}
@@ -28,11 +29,12 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
 	var expected setDigest
-	id, err := c.prepareIngest(ctx, observePages(file.readPages(), expected.addVersions), reporter)
+	id, err := c.prepareIngest(ctx, observePages(file.ReadPages(), expected.addVersions), reporter)
 	if err != nil {
 		return result, err
 	}
-	if result.Totals, err = c.storeSnapshot(ctx, id, file.interleavePages(), reporter); err == nil {
+	// In key order, all concurrent calls would wait for one shard.
+	if result.Totals, err = c.storeSnapshot(ctx, id, file.InterleavePages(maxCallCount), reporter); err == nil {
 		err = clock.waitForRevision(ctx, clock.floor)
 	}
 	if err == nil {
@@ -75,7 +77,7 @@ func (c *Cluster) verifyStoredVersions(ctx context.Context, id uint64, floor dom
 }
 
 // CheckKeyPrefix returns an error unless file has the cluster's key layout.
-func (c *Cluster) CheckKeyPrefix(file *File) error {
+func (c *Cluster) CheckKeyPrefix(file *backup.File) error {
 	if file.Manifest.KeyPrefix != c.state.KeyPrefix {
 		return fmt.Errorf("the backup has key_prefix %q, but the cluster has %q", file.Manifest.KeyPrefix, c.state.KeyPrefix)
 	}

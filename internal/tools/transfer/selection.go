@@ -67,12 +67,12 @@ type selectedObjects struct {
 }
 
 // locateObjects checks the whole file.
-func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (selectedObjects, error) {
-	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
+func locateObjects(ctx context.Context, file *backup.File, selection Selection, reporter Reporter) (selectedObjects, error) {
+	layout := keyspace.Layout{Prefix: file.Manifest.KeyPrefix}
 	selected := selectedObjects{namespaces: map[string]deletionState{}, savedFormats: newFormatSet(layout)}
 	var totals Totals
 	unmatchedSpans := slices.Clone(selection.Spans)
-	for page, err := range f.readPages() {
+	for page, err := range file.ReadPages() {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return selected, err
 		}
@@ -82,7 +82,7 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 				continue
 			}
 			unmatchedSpans = slices.DeleteFunc(unmatchedSpans, func(span keyspace.Span) bool { return span.ContainsKey(object.Key) })
-			location := objectLocation{page: f.positions[len(f.positions)-1], index: index, byteCount: len(object.Key) + len(object.Value), rank: object.CreateRevision}
+			location := objectLocation{page: file.GetPosition(), index: index, byteCount: len(object.Key) + len(object.Value), rank: object.CreateRevision}
 			_, isNamespace := parseNamespaceKey(layout, object.Key)
 			if isNamespace {
 				location.rank = math.MaxInt64
@@ -112,7 +112,7 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 }
 
 // readLocations yields the objects at locations, in that order and in pages of about pageBytes.
-func (f *File) readLocations(locations []objectLocation, pageBytes int) pages {
+func readLocations(file *backup.File, locations []objectLocation, pageBytes int) pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		start, byteCount := 0, 0
 		for index, location := range locations {
@@ -120,7 +120,7 @@ func (f *File) readLocations(locations []objectLocation, pageBytes int) pages {
 			if byteCount < pageBytes && index < len(locations)-1 {
 				continue
 			}
-			page, err := f.collectObjects(locations[start : index+1])
+			page, err := collectObjects(file, locations[start:index+1])
 			if !yield(page, err) || err != nil {
 				return
 			}
@@ -130,16 +130,16 @@ func (f *File) readLocations(locations []objectLocation, pageBytes int) pages {
 }
 
 // collectObjects decodes each page of the file at most once, and retains none.
-func (f *File) collectObjects(locations []objectLocation) ([]domain.KeyValue, error) {
+func collectObjects(file *backup.File, locations []objectLocation) ([]domain.KeyValue, error) {
 	indexesByPage := map[backup.Position][]int{}
 	for index, location := range locations {
 		indexesByPage[location.page] = append(indexesByPage[location.page], index)
 	}
 	objects := make([]domain.KeyValue, len(locations))
 	for position, indexes := range indexesByPage {
-		page, err := backup.RereadObjects(f.file, position)
+		page, err := file.RereadPage(position)
 		if err != nil {
-			return nil, fmt.Errorf("%q: %w", f.file.Name(), err)
+			return nil, err
 		}
 		for _, index := range indexes {
 			object := page[locations[index].index]

@@ -1,4 +1,4 @@
-package transfer
+package backup
 
 import (
 	"bytes"
@@ -10,10 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
-func collectKeys(source pages) (keys string, err error) {
+func collectKeys(source Pages) (keys string, err error) {
 	for page, err := range source {
 		if err != nil {
 			return keys, err
@@ -27,7 +26,7 @@ func collectKeys(source pages) (keys string, err error) {
 
 func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	var content bytes.Buffer
-	writer, err := backup.NewWriter(&content, backup.Manifest{Revision: 1, Ceiling: 1})
+	writer, err := NewWriter(&content, Manifest{Revision: 1, Ceiling: 1})
 	require.NoError(t, err)
 	blockValue := make([]byte, 4<<20)
 	for key := 'a'; key <= 'k'; key++ {
@@ -36,21 +35,21 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	require.NoError(t, writer.Finish())
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	file, err := OpenFile(path)
+	file, err := OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
 
 	for range 2 {
-		keys, err := collectKeys(file.readPages())
+		keys, err := collectKeys(file.ReadPages())
 		require.NoError(t, err)
 		require.Equal(t, "abcdefghijk", keys)
 	}
-	keys, err := collectKeys(file.interleavePages())
+	keys, err := collectKeys(file.InterleavePages(8))
 	require.NoError(t, err)
 	require.Equal(t, "acegikbdfhj", keys)
 
 	content.Bytes()[content.Len()/2] ^= 1
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	_, err = collectKeys(file.interleavePages())
-	require.ErrorIs(t, err, backup.ErrDamaged, "a change after the first pass")
+	_, err = collectKeys(file.InterleavePages(8))
+	require.ErrorIs(t, err, ErrDamaged, "a change after the first pass")
 }

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/encryption"
+)
+
+// Pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
+// and an error is the last element.
+type Pages = iter.Seq2[[]domain.KeyValue, error]
+
+// File is an open backup. It can be read repeatedly, also after its path has been replaced.
+type File struct {
+	Manifest Manifest
+	// name identifies the backup in errors.
+	name      string
+	file      *os.File
+	plaintext *io.SectionReader
+	// positions holds the pages that the last ReadPages has yielded.
+	positions []Position
+}
+
+// OpenFile opens a backup and reads its manifest.
+func OpenFile(path string, key *encryption.Key) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return newFile(path, file, key)
+}
+
+// CreateTemporaryFile returns the backup that produce writes. It has no path, so its space is freed when the process ends.
+func CreateTemporaryFile(name string, key *encryption.Key, produce func(io.Writer) error) (*File, error) {
+	file, err := os.CreateTemp("", "kshard-backup-")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a directory with space for the backup", err)
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		err = produce(file)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return newFile(name, file, key)
+}
+
+func newFile(name string, file *os.File, key *encryption.Key) (*File, error) {
+	f := &File{name: name, file: file}
+	var reader *Reader
+	info, err := file.Stat()
+	if err == nil {
+		f.plaintext, err = key.DecryptAt(io.NewSectionReader(file, 0, info.Size()))
+	}
+	if err == nil {
+		reader, err = f.newReader()
+	}
+	if err != nil {
+		f.Close()
+		return nil, f.wrapError(err)
+	}
+	f.Manifest = reader.Manifest
+	return f, nil
+}
+
+// Close closes the file.
+func (f *File) Close() { _ = f.file.Close() }
+
+func (f *File) wrapError(err error) error { return fmt.Errorf("%q: %w", f.name, err) }
+
+func (f *File) newReader() (*Reader, error) {
+	return NewReader(io.NewSectionReader(f.plaintext, 0, f.plaintext.Size()))
+}
+
+// ReadPages yields all objects. It ends without an error only if the whole file is intact.
+func (f *File) ReadPages() Pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		reader, err := f.newReader()
+		for f.positions = nil; err == nil; {
+			var page []domain.KeyValue
+			if page, err = reader.ReadObjects(); err != nil {
+				break
+			}
+			if f.positions = append(f.positions, reader.GetPosition()); !yield(page, nil) {
+				return
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, f.wrapError(err))
+		}
+	}
+}
+
+// GetPosition returns the position of the page that ReadPages has yielded last.
+func (f *File) GetPosition() Position { return f.positions[len(f.positions)-1] }
+
+// RereadPage returns the page at position. It is safe for concurrent use.
+func (f *File) RereadPage(position Position) ([]domain.KeyValue, error) {
+	page, err := RereadObjects(f.plaintext, position)
+	if err != nil {
+		return nil, f.wrapError(err)
+	}
+	return page, nil
+}
+
+// InterleavePages yields the pages of a finished ReadPages again, in turn from sectionCount sections of the file.
+func (f *File) InterleavePages(sectionCount int) Pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		sectionLength := (len(f.positions) + sectionCount - 1) / sectionCount
+		for first := range sectionLength {
+			for index := first; index < len(f.positions); index += sectionLength {
+				if page, err := f.RereadPage(f.positions[index]); !yield(page, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WriteVerified writes source to output. It decodes the same bytes concurrently, so it succeeds only if a restore accepts them.
+func WriteVerified(output io.Writer, manifest Manifest, source Pages) error {
+	pipeReader, pipeWriter := io.Pipe()
+	verified := make(chan error, 1)
+	go func() {
+		reader, err := NewReader(pipeReader)
+		for err == nil {
+			_, err = reader.ReadObjects()
+		}
+		if errors.Is(err, io.EOF) {
+			verified <- nil
+			return
+		}
+		err = fmt.Errorf("verify the written backup: %w", err)
+		verified <- errors.Join(err, pipeReader.CloseWithError(err))
+	}()
+	return cmp.Or(WritePages(io.MultiWriter(output, pipeWriter), manifest, source), pipeWriter.Close(), <-verified)
+}
+
+// WritePages writes a complete backup of source to output.
+func WritePages(output io.Writer, manifest Manifest, source Pages) error {
+	writer, err := NewWriter(output, manifest)
+	if err != nil {
+		return err
+	}
+	for page, err := range source {
+		for index := 0; err == nil && index < len(page); index++ {
+			err = writer.AddObject(page[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
