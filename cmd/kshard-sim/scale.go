@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -181,13 +182,13 @@ func runScaleSteps(output io.Writer, options scale.Options, profilePath string, 
 	return nil
 }
 
-func (s step) execute(r scaleRun, profilePath string) error {
+func (s step) execute(r scaleRun, profilePath string) (err error) {
 	if s.isMeasured && profilePath != "" {
-		file, err := os.Create(profilePath)
-		if err != nil {
+		var file *os.File
+		if file, err = os.Create(profilePath); err != nil {
 			return err
 		}
-		defer file.Close()
+		defer func() { err = errors.Join(err, file.Close()) }()
 		if err := pprof.StartCPUProfile(file); err != nil {
 			return err
 		}
@@ -196,7 +197,7 @@ func (s step) execute(r scaleRun, profilePath string) error {
 	fmt.Fprintln(r.output, s.text)
 	startTime := time.Now()
 	r.StartMeasurement()
-	err := s.run(r, s.arguments)
+	err = s.run(r, s.arguments)
 	if s.isMeasured {
 		measurement := r.GetMeasurement()
 		measurement.Print(r.output)
