@@ -1,6 +1,6 @@
 # F1: values pass for log records
 
-**Found by** a model tester of the core. **State:** fixed in format 5; two narrow cases remain before its activation.
+**Found by** a model tester of the core. **State:** fixed. A log from before format 5 whose end is ambiguous makes its disk suspect.
 
 ## How it showed
 
@@ -33,11 +33,9 @@ Other stored bytes were checked by reading: snapshots, backups, forks and the hi
 8 bytes for each log write, and one new segment at the activation. Before format 5 is active:
 
 - A power loss that keeps the later sectors of a write with such a value, but not its first, still costs that node its store.
-- If the first start of this build follows a power loss under v0.4.0, a damaged last record in a recycled file passes for a torn one, and last
-  records without an entry or a vote are dropped.
+- A record after the cut of a recycled file of v0.4.0 may be durable, damaged or forged. It sets `LostTailKey`, so the node catches up before it votes.
+  A client can thus make disks suspect at the first start of this build, which then needs all nodes. It cannot lose a write.
 
 ## Tests
 
-`TestFormerContentsAreNeverRecords`, `TestDataOfATornWriteIsNeverARecord` and `TestOnlySaltedSegmentsReuseFiles` in `internal/storage/wal`.
-The expected failures are `TestUnsaltedTornWriteWithoutItsHeaderIsNoDamage`, `TestUnsaltedRecycledSegmentReportsADamagedLastRecord` and
-`TestUnsaltedRecycledSegmentKeepsALastRecordWithoutAnEntry`. None of the three cases fails with a salt.
+`TestFormerContentsAreNeverRecords`, `TestDataOfATornWriteIsNeverARecord`, `TestOnlySaltedSegmentsReuseFiles` and `TestUnsalted*` in `internal/storage/wal`.

@@ -109,7 +109,7 @@ func (l *Log) replaySegments() error {
 	if err != nil {
 		return err
 	}
-	var contents []byte
+	var contents, trimmed []byte
 	var firstSequence uint32
 	for _, sequence := range sequences[start:] {
 		name := formatFileName(sequence, segmentSuffix)
@@ -123,10 +123,10 @@ func (l *Log) replaySegments() error {
 			return fmt.Errorf("read segment %s: %w", name, err)
 		}
 		if current.salt, err = readSalt(contents); err == nil {
-			if sequence == slices.Max(sequences) {
-				contents = l.trimFormerContents(contents, hints[0])
+			if trimmed = contents; sequence == slices.Max(sequences) {
+				trimmed = l.trimFormerContents(contents, hints[0])
 			}
-			firstSequence, err = l.replayActiveSegment(contents)
+			firstSequence, err = l.replayActiveSegment(trimmed)
 		}
 		if errors.Is(err, ErrCorrupt) && sequence < slices.Max(sequences) {
 			err = l.skipSegments(sequence, err)
@@ -138,7 +138,7 @@ func (l *Log) replaySegments() error {
 	if firstSequence < l.segments[0].sequence && l.damage == nil {
 		l.recordDamage(l.segments[0].sequence-1, fmt.Errorf("%w: the file is missing", ErrCorrupt))
 	}
-	if err := l.recoverTail(contents, firstSequence, hints); err != nil {
+	if err := l.recoverTail(contents, len(trimmed), firstSequence, hints); err != nil {
 		return err
 	}
 	for _, sequence := range sequences[:len(sequences)-len(l.segments)] {

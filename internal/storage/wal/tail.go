@@ -24,20 +24,24 @@ const (
 )
 
 // recoverTail makes the valid records of the active segment durable, along with what the hints and the
-// rest of contents prove. firstSequence is that of the last valid record.
+// rest of contents prove. firstSequence is that of the last valid record. A record from trimmedLength on may
+// be durable or be forged by a client's value, so it counts as lost; see trimFormerContents.
 //
 // After a failed sync, the page cache holds data that is not on the disk and counts as clean, so another
 // sync does nothing. The file's block allocation may have failed too. The segment is therefore written to a new file.
-func (l *Log) recoverTail(contents []byte, firstSequence uint32, hints []hint) error {
+func (l *Log) recoverTail(contents []byte, trimmedLength int, firstSequence uint32, hints []hint) error {
 	// A later record, even an invalid one, was begun only after a sync of the first invalid one.
 	active, hasLaterRecord := l.getActiveSegment(), false
+	if int(active.length) == trimmedLength {
+		hasLaterRecord = hasRecordAddress(contents[trimmedLength:], active.segmentID, trimmedLength)
+	}
 	rest := tail{
 		data: contents[active.length:], offset: int(active.length), segmentID: active.segmentID, firstSequence: firstSequence,
 		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
 	}
 	for offset := rest.getSearchOffset(); offset+recordHeaderSize <= len(contents); offset += recordAlignment {
 		hasLaterRecord = hasLaterRecord || hasRecordAddress(contents[offset:], active.segmentID, offset)
-		if findRecord(contents, active.segmentID, offset) != nil {
+		if offset < trimmedLength && findRecord(contents, active.segmentID, offset) != nil {
 			return fmt.Errorf("%w: segment %d has an invalid record at offset %d before a valid one at offset %d",
 				ErrCorrupt, active.sequence, active.length, offset)
 		}

@@ -4,7 +4,7 @@ package wal
 // recycled the file, it cuts off the former contents, in which client values can have the layout of records.
 //
 // The hint is exact unless the machine lost power. The records after it count through the last one
-// that has the secret of Options.GetSecret. Any later ones hold no entry and no vote.
+// that has the secret of Options.GetSecret. Any later ones hold no entry and no vote; recoverTail reports them as lost.
 func (l *Log) trimFormerContents(contents []byte, end hint) []byte {
 	active := l.getActiveSegment()
 	if active.salt != "" || active.fileSize < l.options.SegmentSize || end[0] != uint64(active.sequence) || end[2] == endHintKind {
