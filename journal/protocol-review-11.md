@@ -1,13 +1,13 @@
 # Review of the witnesses, the clock rule, the etcd fence, erasure and leases
 
 A model that wrote none of the code read 26b7cd2d, 45e9759f, 40ecb0b6, a0da0c82, ab585dad, 3ae2a3c1, cf48eb5f and 8babe5c4. It ran no tests.
-It did not read the vote gate and guard, erasure's changes of the log, `cmd/` or `apiserver/`. All findings are open.
+It did not read the vote gate and guard, erasure's changes of the log, `cmd/` or `apiserver/`.
 
 ## Findings
 
 1. **A lost write in a mixed cluster.** The new attester counts a coordinator for its own disk without storage witnesses, on which the disk check of b99bb6da relies.
    A new leader B commits with an old coordinator A while C is partitioned. B stops, and A's machine restarts on a snapshot before its report has reached the storage nodes.
-   They and C confirm A, and A and C elect a leader without the entry. A fix would require the storage quorum while the disk's owner runs the old release.
+   They and C confirm A, and A and C elect a leader without the entry. Fixed; see [the decision](mixed-cluster-witnesses.md).
 2. `lastRevision` in `server/erasure/driver.go` belongs to one gateway, so Defragment on three gateways compacts to R + 3.
 3. An importer that is paused before `activateFence`, and aborted meanwhile, still fences etcd.
 

@@ -53,10 +53,10 @@ func (s acknowledgementSet) addReply(sender domain.NodeID, lsn DurableLSN, respo
 	return true
 }
 
-func (s acknowledgementSet) hasMajority(members Members, sequence uint64) bool {
+func (s acknowledgementSet) hasMajority(members Members, sequence uint64, excludedNode domain.NodeID) bool {
 	count := 0
 	for _, node := range members.Coordinators {
-		if s[node].sequence >= sequence {
+		if node != excludedNode && s[node].sequence >= sequence {
 			count++
 		}
 	}

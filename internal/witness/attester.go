@@ -58,6 +58,7 @@ type attestation struct {
 	attestedSequence uint64
 	acknowledgements acknowledgementSet
 	queries          map[domain.NodeID]queryProgress
+	legacyQuorum     legacyQuorum
 }
 
 type queryProgress struct {
@@ -97,6 +98,11 @@ func (a *Attester) RequestAttestation(lsn DurableLSN, waiter Waiter) {
 	for _, node := range a.members.getMembers().Coordinators {
 		a.sendLSN(node, progress, lsn, key.needsRecoveries)
 	}
+	for _, node := range progress.legacyQuorum.listNodes() {
+		if progress.legacyQuorum.storedSequences[node] < lsn.Sequence {
+			a.sendLSN(node, progress, lsn, key.needsRecoveries)
+		}
+	}
 	a.countAcknowledgements(progress, lsn.Sequence) // The quorum may be empty, or may have changed.
 }
 
@@ -116,7 +122,8 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 		if len(response.ReplacedShards) > len(a.replacedShards) {
 			a.replacedShards = response.ReplacedShards
 		}
-		if (!needsRecoveries || !response.MayLackRecoveries) && progress.acknowledgements.addReply(node, lsn, response) {
+		isStorageWitness := progress.legacyQuorum.addReply(node, lsn, response)
+		if (!needsRecoveries || !response.MayLackRecoveries) && progress.acknowledgements.addReply(node, lsn, response) || isStorageWitness {
 			answered := progress.queries[node]
 			answered.unansweredCount = 0
 			progress.queries[node] = answered
@@ -127,7 +134,7 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 
 // countAcknowledgements raises progress.attestedSequence to sequence if a majority has acknowledged that.
 func (a *Attester) countAcknowledgements(progress *attestation, sequence uint64) {
-	if sequence > progress.attestedSequence && progress.acknowledgements.hasMajority(a.members.getMembers(), sequence) {
+	if sequence > progress.attestedSequence && progress.acknowledgements.hasMajority(a.members.getMembers(), sequence, progress.legacyQuorum.getExcludedNode(sequence)) {
 		progress.attestedSequence, a.isStalled, a.absentWitnesses = sequence, false, nil
 		a.triggerWaiters()
 	}

@@ -51,6 +51,7 @@ func (s *Service) CompareDisk(task *eventloop.Task) bool {
 func (s *Service) AnnounceStart(task *eventloop.Task, enableBootRecord func()) {
 	s.phase = phaseAnnouncing
 	s.host.StoreState()
+	s.createLegacyRecord()
 	if s.advanceSequence(); s.acceptance.isDiskAccepted {
 		s.log.AddValue(startsKey, nil) // The operator has given up the writes that the history lacks.
 	}

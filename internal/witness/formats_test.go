@@ -11,6 +11,7 @@ import (
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
 		"coordinatorRecord": wiretest.NewZero[coordinatorRecord],
+		"legacyRecord":      wiretest.NewZero[legacyRecord],
 		"lsnList":           wiretest.NewZero[lsnList],
 		"startHistory":      wiretest.NewZero[startHistory],
 	})
@@ -19,7 +20,7 @@ func TestFormats(t *testing.T) {
 func FuzzFormats(f *testing.F) {
 	lsn, list := DurableLSN{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}, coordinatorList{CatalogVersion: 5, Nodes: []domain.NodeID{6}}
 	for _, seed := range []codec.Coder{
-		&query{Disk: 1, LSN: lsn, Coordinators: list}, &reply{LSNs: []DurableLSN{lsn}, legacyReplyFields: legacyOwnerFields},
+		&query{Disk: 1, LSN: lsn, Coordinators: list}, &reply{LSNs: []DurableLSN{lsn}, legacyReplyFields: legacyReplyFields{StorageLists: emptyLegacyRecord.Lists}},
 		&Report{LSN: lsn}, &lsnList{LSNs: []DurableLSN{lsn}}, &coordinatorRecord{ClusterID: 1, List: list},
 	} {
 		f.Add(codec.Append(nil, seed))

@@ -1,17 +1,12 @@
 package witness
 
 import (
-	"math"
-
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// The fields in this file are those with which v0.5.0 makes storage nodes witnesses. This program ignores them
-// in the messages that it receives. Delete them once no node of v0.5.0 can be a peer.
-
-// legacyOwnerFields makes a leader of v0.5.0 count a coordinator for its own disk without storage nodes, whatever overrides it knows.
-var legacyOwnerFields = legacyReplyFields{StorageLists: []legacyList{{}}, AdoptedEpoch: math.MaxUint64}
+// The fields in this file are those with which v0.5.0 makes storage nodes witnesses; see legacy_quorum.go.
+// Delete both files once no node of v0.5.0 can be a peer.
 
 type legacyQueryFields struct {
 	// IsNewWitness makes a leaving coordinator of v0.5.0 answer as a witness.
@@ -20,6 +15,7 @@ type legacyQueryFields struct {
 }
 
 type legacyReplyFields struct {
+	// StorageLists is set only by the owner of the disk. AdoptedEpoch is that of the last override that they include.
 	StorageLists []legacyList
 	AdoptedEpoch uint64
 	legacyLists
@@ -35,6 +31,16 @@ func (m *legacyLists) codeLists(c *codec.Codec) {
 	codec.CodeList(c, &m.OwnerLists, (*legacyOwnerList).code)
 }
 
+// legacyRecord holds the storage witnesses of the node's own disk.
+type legacyRecord struct{ Lists []legacyList }
+
+// Code implements codec.Coder.
+func (m *legacyRecord) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, true)
+	codec.CodeList(c, &m.Lists, (*legacyList).code)
+}
+
+// legacyList holds the storage witnesses of each failure domain.
 type legacyList struct{ Domains [][]domain.NodeID }
 
 func (m *legacyList) code(c *codec.Codec) { codec.CodeList(c, &m.Domains, codeNodes) }

@@ -35,7 +35,7 @@ func (m modelState) hasQuorum(sendsIncarnations bool) bool {
 		}
 		set.addReply(domain.NodeID(index+1), lsn, response)
 	}
-	return set.hasMajority(buildEvidence(make([]State, modelSize)).members, lsn.Sequence)
+	return set.hasMajority(buildEvidence(make([]State, modelSize)).members, lsn.Sequence, 0)
 }
 
 // listSuccessors lets each witness acknowledge the LSN, lose all state, or merge. A merge among three needs all of them.

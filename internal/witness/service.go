@@ -97,6 +97,7 @@ type openDisk struct {
 	isHistoryStored bool
 	phase           checkPhase
 	acceptance      acceptance
+	legacyRecord    legacyRecord
 	verification
 	// round is the one in progress, or nil.
 	round *round
@@ -115,7 +116,7 @@ func (s *Service) OpenDisk(disk Disk) error {
 	s.mergeTask.Cancel()
 	s.own = DurableLSN{Disk: disk.ID, Incarnation: s.loop.Random.Uint64(), Start: disk.Sequence, Sequence: disk.Sequence}
 	s.openDisk = openDisk{disk: disk, verification: newVerification(disk)}
-	err := errors.Join(s.store.loadRecords(s.log), decodeRecord(s.log, startsKey, &s.history))
+	err := errors.Join(s.store.loadRecords(s.log), decodeRecord(s.log, startsKey, &s.history), decodeRecord(s.log, legacyRecordKey, &s.legacyRecord))
 	s.history.addStart(s.own)
 	return err
 }
@@ -159,7 +160,7 @@ func (s *Service) handleQuery(caller eventloop.Caller, request *query) {
 	if request.Disk == s.own.Disk {
 		if request.LSN.Incarnation == s.own.Incarnation {
 			response := s.buildReply(request.Disk)
-			response.LSN, response.legacyReplyFields = s.own, legacyOwnerFields
+			response.LSN, response.legacyReplyFields = s.own, s.getLegacyOwnerFields()
 			s.loop.Reply(caller, response)
 		}
 		return
@@ -170,6 +171,7 @@ func (s *Service) handleQuery(caller eventloop.Caller, request *query) {
 		s.adoptAcceptance(caller.Node)
 	}
 	response := s.buildReply(request.Disk)
+	response.MayLackLSNs = response.MayLackLSNs || len(request.Overrides) > 0 // See legacy_quorum.go.
 	// The caller relies on the reply, so a rollback that loses the request must show in this disk's own sequence number.
 	// Reports do not raise that, or two witnesses would keep raising each other's.
 	if s.store.isUnnumbered && request.LSN.Disk != 0 && (s.phase != phaseComparing || s.disk.IsCurrent) {
