@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -148,4 +149,31 @@ func TestUnfinishedImportLeavesEtcdWritable(t *testing.T) {
 	var lateFinish ingest.Request
 	require.NoError(t, codec.Decode(*withheld.Load(), &lateFinish))
 	require.ErrorContains(t, callIngest(harness.NewContext(t), cluster.Endpoints[0], lateFinish), ingest.ErrReplaced.Error())
+}
+
+func TestImportThatIsAbortedDuringAPauseLeavesEtcdWritable(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	source := harness.NewClient(t, []string{endpoint})
+	var activationCount atomic.Int64
+	proxy := startProxy(t, harness.DialWithStaticWindows(t, endpoint), func(method string, request []byte) []byte {
+		if isActivation(method, request) {
+			activationCount.Add(1)
+			_, _ = cluster.RunSubcommand(t.Context(), "import", "--abort", "--source-endpoints", endpoint) // After a failure, the import succeeds.
+		}
+		return request
+	})
+	for expectedActivationCount, pausePosition := range []string{"before the cut-over", "directly before the activation"} {
+		running := startImport(t, cluster, proxy)
+		if expectedActivationCount == 0 {
+			running.PauseThreads(t)
+			cluster.RequireSubcommand(t, "import", "--abort", "--source-endpoints", endpoint)
+			running.SendSignal(t, syscall.SIGCONT)
+		}
+		running.requestCutover(t)
+		require.NotZero(t, running.WaitForExit(t))
+		require.Contains(t, running.ReadLog(t), ingest.ErrReplaced.Error())
+		require.EqualValues(t, expectedActivationCount, activationCount.Load())
+		putValue(t, source, getPodKey(0), pausePosition)
+	}
 }

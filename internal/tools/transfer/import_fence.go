@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
 // An import fences its source with etcd's CORRUPT alarm, under which every member refuses puts, deletes and lease
@@ -108,6 +110,11 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	if i.fence == fenceActive {
 		return nil
 	}
+	if isReplaced, err := i.isReplaced(ctx); err != nil {
+		return err
+	} else if isReplaced {
+		return ingest.ErrReplaced
+	}
 	i.fence = fenceRequested
 	i.reporter.ReportMessage("making etcd read-only with its CORRUPT alarm; if this command is killed, `kshard import --abort` with the same flags reverts that")
 	if i.fenceAttemptCount, err = i.source.changeFence(ctx, i.id, pb.AlarmRequest_ACTIVATE); err != nil {
@@ -115,6 +122,12 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	}
 	i.fence = fenceActive
 	return nil
+}
+
+// isReplaced reports whether a later ingest.Begin has succeeded.
+func (i *importer) isReplaced(ctx context.Context) (bool, error) {
+	err := i.refreshTargetState(ctx)
+	return i.targetState.IngestID > i.id, err
 }
 
 // verifyFence fails unless the source is still fenced at i.revision. Maintenance scripts often disarm all alarms.
@@ -138,7 +151,10 @@ func (i *importer) verifyFence(ctx context.Context) error {
 // releaseSource follows a failure of the import. It returns a sentence that states whether the source accepts writes.
 func (i *importer) releaseSource(ctx context.Context) string {
 	if i.fence == fencePermanent {
-		return "etcd stays read-only, because the cluster may have opened or may still open. `kshard import --abort` with the same flags prevents that, and makes etcd writable"
+		// An abort may have preceded the activation, and so cannot have removed the fence.
+		if isReplaced, _ := i.isReplaced(ctx); !isReplaced {
+			return "etcd stays read-only, because the cluster may have opened or may still open. `kshard import --abort` with the same flags prevents that, and makes etcd writable"
+		}
 	}
 	if i.fence == fenceAbsent {
 		return "This command has not made etcd read-only"
