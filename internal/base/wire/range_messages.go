@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 )
 
 // MaxPageBytes caps MaxBytes in ScanRequest and ChangesRequest. A reply holds at least one item,
@@ -45,6 +46,19 @@ type ScanRequest struct {
 	// MinClosed, if positive, is closed instead of Revision. The sequencer's bounds must show that a replica then
 	// has every change of Span through Revision.
 	MinClosed domain.Revision
+	// Hint lets the replica omit keys. Limit and MaxBytes then apply to the keys that it returns, and it may stop early,
+	// with a ResumeKey. It excludes WithCount and SkipCount.
+	Hint *selector.Hint
+}
+
+// codeHint drops the hint before format version 6.
+func codeHint(c *codec.Codec, hint **selector.Hint) {
+	encoded := (*hint).Encode()
+	if c.HasVersion(codec.Version6) {
+		if c.CodeBytes(&encoded); c.IsDecoding() {
+			*hint = selector.Decode(encoded)
+		}
+	}
 }
 
 // Code implements codec.Coder.
@@ -62,6 +76,7 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.MinClosed)
 	}
+	codeHint(c, &m.Hint)
 }
 
 // GetKind implements Message.
@@ -78,10 +93,19 @@ type ScanReply struct {
 	Elapsed time.Duration
 	// PreviousRevision belongs to StatusDeleting: the last revision before the deletion.
 	PreviousRevision domain.Revision
+	// ResumeKey accompanies HasMore if the request has a hint. KeyValues has every match below it, and may be empty.
+	ResumeKey string
+	// SplitKeys may accompany ResumeKey. They ascend, and divide the rest of Span into parts that one scan each can cover.
+	SplitKeys []string
 }
 
-// GetNextKey returns the lowest key after KeyValues, which must not be empty.
-func (m *ScanReply) GetNextKey() string { return m.KeyValues[len(m.KeyValues)-1].Key + "\x00" }
+// GetNextKey returns the key at which the scan continues. KeyValues or ResumeKey must not be empty.
+func (m *ScanReply) GetNextKey() string {
+	if m.ResumeKey != "" {
+		return m.ResumeKey
+	}
+	return m.KeyValues[len(m.KeyValues)-1].Key + "\x00"
+}
 
 // ConvertDeadlines replaces each Deadline with the remaining TTL, which is positive even if overdue.
 func (m *ScanReply) ConvertDeadlines() {
@@ -102,6 +126,10 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Elapsed)
 	if c.RequireVersion(codec.Version5, m.PreviousRevision != 0) {
 		codec.CodeInt(c, &m.PreviousRevision)
+	}
+	if c.RequireVersion(codec.Version6, m.ResumeKey != "") {
+		c.CodeString(&m.ResumeKey)
+		codec.CodeList(c, &m.SplitKeys, func(key *string, c *codec.Codec) { c.CodeString(key) })
 	}
 }
 

@@ -16,7 +16,7 @@ const maxScannedBlockCount = 4
 var errPageComplete = errors.New("the page is complete")
 
 // Scan returns the KeyValues, HasMore and Count of a reply, or ErrCompacted. A MaxBytes of zero
-// means wire.MaxPageBytes. A reply with HasMore has at least one key, but may end below both limits.
+// means wire.MaxPageBytes. Without a hint, a reply with HasMore has at least one key, but may end below both limits.
 func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err error) {
 	v, edges := view{db: s.db}, s.edges.Load()
 	defer v.close(&err)
@@ -28,6 +28,10 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 		return nil, ErrCompacted
 	}
 	reply = &wire.ScanReply{}
+	if request.Hint != nil && request.Limit > 0 {
+		scanner := matchScanner{store: s, versions: versions, request: request, reply: reply}
+		return reply, scanner.readMatches()
+	}
 	remaining := request.Span
 	if request.Limit > 0 {
 		scanner := pageScanner{store: s, versions: versions, request: request, reply: reply}

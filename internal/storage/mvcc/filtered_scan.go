@@ -1,0 +1,144 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// maxExaminedBytes bounds the decompressed values that one filtered read examines. It admits a full block of pods.
+	maxExaminedBytes = 16 << 20
+	// A batch of candidates ends at maxBatchCount keys, or at maxBatchBytes of stored values.
+	maxBatchCount, maxBatchBytes = 1024, 2 << 20
+	// A reply has at most maxSplitKeyCount split keys, with about maxSplitKeyBytes.
+	maxSplitKeyCount, maxSplitKeyBytes = 64, 16 << 10
+)
+
+// matchScanner fills a reply with the keys that a hint matches. It takes candidates in key order, and tests their
+// values in batches, because separated values are cheaper to read file by file. It copies only the values that match.
+type matchScanner struct {
+	store    *Store
+	versions *versionIterator
+	request  *wire.ScanRequest
+	reply    *wire.ScanReply
+
+	loader valueLoader
+	viewer payload.Viewer
+	// batch holds the candidates that are not yet in reply, and batchBytes the stored size of their values.
+	batch      []candidate
+	batchBytes int
+
+	remainingBytes, examinedBytes, examinedCount int
+}
+
+type candidate struct {
+	domain.KeyValue
+	isMatch bool
+}
+
+// readMatches sets the KeyValues, HasMore, ResumeKey and SplitKeys of the reply.
+func (m *matchScanner) readMatches() error {
+	m.remainingBytes = getByteLimit(m.request.MaxBytes)
+	err := m.addBlockCandidates()
+	if err == nil {
+		err = m.finishBatch()
+	}
+	if m.reply.HasMore = m.reply.ResumeKey != ""; errors.Is(err, errPageComplete) {
+		return nil
+	}
+	return err
+}
+
+// addBlockCandidates adds every live key of a span within two blocks, or else of its first block.
+func (m *matchScanner) addBlockCandidates() error {
+	span := m.request.Span
+	if span.IsEmpty() {
+		return nil
+	}
+	if boundaries := m.store.summaries.listBoundaries(span); len(boundaries) > 1 {
+		span.End, m.reply.ResumeKey, m.reply.SplitKeys = boundaries[0], boundaries[0], boundaries
+	}
+	keys := newSpanRange(tableVersions, span)
+	m.versions.SetBounds(keys.lower, keys.upper)
+	for m.versions.First(); m.versions.skipToLive(m.request.Revision); m.versions.NextPrefix() {
+		if err := m.addCandidate(); err != nil {
+			return err
+		}
+	}
+	return m.versions.Error()
+}
+
+// addCandidate takes the current version, which is live and follows all earlier candidates. It returns
+// errPageComplete once it has set ResumeKey.
+func (m *matchScanner) addCandidate() error {
+	version, err := m.versions.readMetadata(m.versions.getUserKey())
+	if err != nil {
+		return err
+	}
+	// A page reads at most twice the values that it needs.
+	neededCount := max(m.request.Limit-int64(len(m.reply.KeyValues)), int64(m.examinedCount))
+	if int64(len(m.batch)) >= min(neededCount, maxBatchCount) || m.batchBytes >= maxBatchBytes {
+		if err := m.finishBatch(); err != nil {
+			return err
+		}
+		if m.isFull() || m.examinedBytes >= maxExaminedBytes {
+			m.reply.ResumeKey = version.Key
+			return errPageComplete
+		}
+	}
+	index := len(m.batch)
+	m.batch, m.batchBytes = append(m.batch, candidate{KeyValue: version}), m.batchBytes+len(version.Key)+m.versions.getValueSize()
+	if value, isCached := m.store.peekValue(version.Key, version.ModRevision); isCached {
+		m.testValue(index, value, domain.RequestID{})
+	} else if stored, isDeferred := m.loader.batch.AddValue(m.versions.Iterator, index); !isDeferred {
+		value, _, err = decodeValue(stored)
+		m.testValue(index, value, domain.RequestID{})
+	}
+	return err
+}
+
+func (m *matchScanner) testValue(index int, value []byte, _ domain.RequestID) {
+	tested := &m.batch[index]
+	view := m.viewer.ReadView(tested.Key, value)
+	decodedLength, _ := payload.GetDecodedLength(value) // A damaged value matches, and the caller verifies it.
+	m.examinedBytes += len(tested.Key) + decodedLength
+	if tested.isMatch = m.request.Hint.MatchView(&view); tested.isMatch && !m.request.KeysOnly {
+		tested.Value = m.loader.values.copyBytes(value)
+	}
+}
+
+func (m *matchScanner) isFull() bool {
+	return int64(len(m.reply.KeyValues)) >= m.request.Limit || m.remainingBytes <= 0
+}
+
+// finishBatch moves the matches of the batch to the reply. It returns errPageComplete if one does not fit.
+func (m *matchScanner) finishBatch() error {
+	if err := m.loader.visitValues(m.testValue); err != nil {
+		return err
+	}
+	for index := range m.batch {
+		if tested := &m.batch[index]; tested.isMatch && m.isFull() {
+			m.reply.ResumeKey = tested.Key
+			return errPageComplete
+		} else if tested.isMatch {
+			m.reply.KeyValues, m.remainingBytes = append(m.reply.KeyValues, tested.KeyValue), m.remainingBytes-GetItemSize(&tested.KeyValue)
+		}
+	}
+	m.batch, m.batchBytes, m.examinedCount = m.batch[:0], 0, m.examinedCount+len(m.batch)
+	return nil
+}
+
+// listBoundaries returns the first starts of blocks that are within span and above its start.
+func (s *blockSummaries) listBoundaries(span keyspace.Span) (boundaries []string) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	low, high := s.findBoundaries(keyspace.Span{Start: span.Start + "\x00", End: span.End})
+	for index, byteCount := low, 0; index < min(high, low+maxSplitKeyCount) && (byteCount < maxSplitKeyBytes || index < low+2); index++ {
+		boundaries, byteCount = append(boundaries, s.list[index].start), byteCount+len(s.list[index].start)
+	}
+	return boundaries
+}
