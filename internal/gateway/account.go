@@ -17,6 +17,8 @@ type account struct {
 	heldBytes int64
 	// readAheadBytes is the size of the segments that have been read but not consumed.
 	readAheadBytes int64
+	// releaseReadAhead, if set, discards those that the list does not need next.
+	releaseReadAhead func()
 	// bufferedBytes has been read from shards, and unreadBytes has been handed to the sink.
 	bufferedBytes, unreadBytes int64
 	// holderElement is set while heldBytes is positive.

@@ -236,6 +236,9 @@ func (a *admission) reclaimMemory() {
 				p.releaseReservation()
 			}
 		}
+		if c.releaseReadAhead != nil {
+			c.releaseReadAhead()
+		}
 		switch {
 		case c.isClientStalled(now):
 			a.statistics.AbortedLists++

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
@@ -47,6 +49,9 @@ type ListRequest struct {
 	// ShouldDecompress lets the list use spare cores to decompress values that the caller would
 	// otherwise decompress in sequence. The values remain in a valid stored form.
 	ShouldDecompress bool
+	// Hint lets the list omit keys, and Limit then counts the others. It is ignored before format version 6, for a
+	// count and for a single key.
+	Hint *selector.Hint
 }
 
 // Chunk is a part of a list's result. Only the last chunk can be empty.
@@ -56,9 +61,10 @@ type Chunk struct {
 	HeaderRevision domain.Revision
 	// KeyValues have the remaining TTL as their Deadline.
 	KeyValues []domain.KeyValue
-	// Count is the exact number of keys in the span, whatever the limit.
+	// Count is the exact number of keys in the span, whatever the limit. With a hint, it is the number of returned keys,
+	// plus one if HasMore, and a stream has it only in its last chunk.
 	Count int64
-	// HasMore reports whether the span has keys after those of the last chunk.
+	// HasMore reports whether the span has keys after those of the last chunk. With a hint, none of them may match.
 	HasMore bool
 	IsLast  bool
 	// FollowingBytes is the encoded size of the keys in all later chunks. It is zero for a stream.
@@ -108,6 +114,9 @@ type List struct {
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
 // list when the last chunk has left the process or the client has gone.
 func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
+	if request.IsCountOnly || request.Span.IsSingleKey() || !g.loop.IsVersionActive(codec.Version6) {
+		request.Hint = nil
+	}
 	l := g.takePrefetchedPage(request)
 	if l == nil {
 		l = g.newList(request, sink, pageStart{})

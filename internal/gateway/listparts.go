@@ -35,6 +35,9 @@ func (r *listReader) readInParts(task *eventloop.Task) error {
 		return err
 	}
 	sender.mode, sender.responseBytes = deliverChunks, r.getEncodedBytes()
+	if r.request.Hint != nil {
+		sender.count, sender.targetCount = r.count, r.targetCount
+	}
 	return sender.readKeys(task)
 }
 
@@ -49,6 +52,9 @@ func (r *listReader) isTooLargeToBuffer() bool {
 	maxBytes := r.gateway.admission.getMaxBufferedBytes()
 	if r.request.IsStream {
 		maxBytes = streamWindow * r.gateway.admission.getReservation(classRunning)
+	}
+	if r.request.Hint != nil {
+		return r.readBytes > maxBytes // The number of matches is unknown.
 	}
 	return float64(r.readBytes)/float64(r.readCount)*float64(r.targetCount) > float64(maxBytes)
 }

@@ -68,6 +68,9 @@ func (r *listReader) read(task *eventloop.Task) error {
 func (r *listReader) readKeys(task *eventloop.Task) error {
 	defer r.cancelSegments()
 	r.account.setMemoryKind(r.selectMemoryKind(classNew))
+	if r.request.Hint != nil {
+		return r.readMatches(task)
+	}
 	if err := r.countParts(task); err != nil {
 		return err
 	}
@@ -209,6 +212,24 @@ type scanResult struct {
 	keyValues []domain.KeyValue
 	// size is the decoded size of keyValues, and storedSize their size as the shard sent them.
 	size, storedSize int64
+	// With a hint, nextKey starts the part of span that keyValues do not cover, if any. splitKeys are wire.ScanReply.SplitKeys.
+	nextKey   string
+	splitKeys []string
+}
+
+// setKeyValues keeps the first of keyValues, and the following ones that fit maxSize.
+func (s *scanResult) setKeyValues(keyValues []domain.KeyValue, maxSize int64) {
+	s.keyValues, s.size, s.storedSize = keyValues, 0, 0
+	for index := range keyValues {
+		kv := &keyValues[index]
+		keySize := getMemorySize(kv)
+		if index > 0 && s.size+keySize > maxSize {
+			s.keyValues, s.nextKey = keyValues[:index], kv.Key
+			return
+		}
+		s.size += keySize
+		s.storedSize += int64(len(kv.Key) + len(kv.Value))
+	}
 }
 
 // scan waits for admission and reads from the owner of request.Span.Start. The keys that it
@@ -265,18 +286,12 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 		return scanResult{}, ErrCompacted
 	}
 	reply.ConvertDeadlines()
-	result := scanResult{span: scanned, count: reply.Count, keyValues: reply.KeyValues}
-	// Values may decompress to more than was reserved. The surplus is read again.
-	for index := range reply.KeyValues {
-		kv := &reply.KeyValues[index]
-		keySize := getMemorySize(kv)
-		if index > 0 && result.size+keySize > permit.reservation {
-			result.keyValues = reply.KeyValues[:index]
-			break
-		}
-		result.size += keySize
-		result.storedSize += int64(len(kv.Key) + len(kv.Value))
+	result := scanResult{span: scanned, count: reply.Count, splitKeys: reply.SplitKeys}
+	if reply.HasMore && request.Hint != nil {
+		result.nextKey = reply.GetNextKey()
 	}
+	// Values may decompress to more than was reserved. The surplus is read again.
+	result.setKeyValues(reply.KeyValues, permit.reservation)
 	if !permit.canKeepReply(result.size) {
 		return scanResult{}, errReplyDropped
 	}
@@ -312,8 +327,7 @@ func (r *listReader) estimateStoredBytes(size int64) int64 {
 	return min(max(int64(float64(size)*storedFraction), 1), wire.MaxPageBytes)
 }
 
-// addPage appends the next keys of the first part.
-func (r *listReader) addPage(result scanResult) {
+func (r *listReader) appendPage(result scanResult) {
 	page := result.keyValues
 	r.readBytes += result.size
 	r.storedBytes += result.storedSize
@@ -323,6 +337,12 @@ func (r *listReader) addPage(result scanResult) {
 	} else {
 		r.keyValues = append(r.keyValues, page...)
 	}
+}
+
+// addPage appends the next keys of the first part.
+func (r *listReader) addPage(result scanResult) {
+	r.appendPage(result)
+	page := result.keyValues
 	first := &r.parts[0]
 	first.span.Start = page[len(page)-1].Key + "\x00"
 	if first.count -= int64(len(page)); first.count <= 0 {
@@ -350,7 +370,7 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) error {
 	}
 	r.keyValues = nil
 	r.sendChunk(task, chunk)
-	if isLast && len(chunk.KeyValues) > 0 {
+	if isLast && len(chunk.KeyValues) > 0 && r.request.Hint == nil {
 		r.gateway.cursors.recordResponse(r, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
 	}
 	return nil

@@ -84,17 +84,25 @@ func (r *listReader) refillSegments() {
 	}
 }
 
+// tryStartReadAhead returns a started permit, or nil if the gateway has no spare capacity.
+func (r *listReader) tryStartReadAhead(shard domain.ShardID) *permit {
+	r.account.setMemoryKind(r.selectMemoryKind(classReadAhead))
+	if !r.account.canStartAtOnce(classReadAhead, shard) || r.gateway.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
+		return nil
+	}
+	started := r.account.newPermit(classReadAhead, shard, true)
+	started.start()
+	return started
+}
+
 // tryStartSegment returns nil if the gateway has no spare capacity.
 func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 	g, span := r.gateway, r.parts[0].span
-	shard := g.getState().Routing.FindRoute(span.Start).Shard
-	r.account.setMemoryKind(r.selectMemoryKind(classReadAhead))
-	if !r.account.canStartAtOnce(classReadAhead, shard) || g.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
+	started := r.tryStartReadAhead(g.getState().Routing.FindRoute(span.Start).Shard)
+	if started == nil {
 		return nil
 	}
-	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}}
-	s.permit = r.account.newPermit(classReadAhead, shard, true)
-	s.permit.start()
+	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}, permit: started}
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
 		s.result, s.err = r.callShard(task, s.permit, s.request)
 		r.account.addReadAhead(s.result.size)

@@ -121,6 +121,9 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		task.Sleep(20 * time.Second)
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
 	}
+	if request.Hint != nil {
+		return s.scanMatches(task, request, route.Span), route.Span
+	}
 	all := s.selectKeyValues(route.Span)
 	all = all[min(request.SkipCount, int64(len(all))):]
 	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
@@ -153,6 +156,10 @@ const neverRead = time.Hour
 func (s *syntheticStore) startList(request ListRequest, readTime time.Duration) *listCall {
 	call := &listCall{startTime: s.GetTime()}
 	expected := s.selectKeyValues(request.Span)
+	expectedCount := int64(len(expected))
+	if request.Hint != nil {
+		expected = selectMatches(request.Hint, expected)
+	}
 	finish := func() {
 		call.Close()
 		call.isDone, call.endTime = true, s.GetTime()
@@ -168,7 +175,11 @@ func (s *syntheticStore) startList(request ListRequest, readTime time.Duration) 
 					s.t.Errorf("key %d is %q, expected %q", call.keyCount+index, kv.Key, expected[call.keyCount+index].Key)
 				}
 			}
-			require.Equal(s.t, int64(len(expected)), chunk.Count)
+			if request.Hint == nil {
+				require.Equal(s.t, expectedCount, chunk.Count)
+			} else if chunk.IsLast {
+				require.Equal(s.t, chunk.HasMore, chunk.Count > int64(call.keyCount+len(chunk.KeyValues)))
+			}
 			require.True(s.t, chunk.IsLast || len(chunk.KeyValues) > 0)
 			if !request.IsStream && call.chunkCount > 0 {
 				size := chunk.FollowingBytes

@@ -15,6 +15,9 @@ import (
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
+	if request.Hint != nil {
+		queued.flow.attribute = request.Hint.Requirements[0].Attribute
+	}
 	r.admitScan(caller, queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), func() (scanFunction, wire.ShardReply) {
 		if refusal := r.checkScanAccess(request); refusal != nil {
 			return nil, refusal

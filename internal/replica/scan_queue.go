@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -30,6 +31,8 @@ type scanFlow struct {
 	kind  wire.Kind
 	// scope is the prefix of a namespace or a type. It stands for the user.
 	scope string
+	// attribute is the first of a hint. So lists by an indexed attribute do not queue behind those that read every value.
+	attribute kubeobject.Attribute
 }
 
 // scanQueue bounds the concurrency of the scans, counts and history reads of all replicas of a node. With
@@ -57,7 +60,7 @@ type queuedScan struct {
 func (r *replica) newScan(kind wire.Kind, span keyspace.Span, maxKeyCount, maxBytes int64) queuedScan {
 	scope := r.layout.FindSpanScope(span)
 	return queuedScan{
-		flow:             scanFlow{r.group.Shard, kind, cmp.Or(scope.Namespace, scope.Type)},
+		flow:             scanFlow{shard: r.group.Shard, kind: kind, scope: cmp.Or(scope.Namespace, scope.Type)},
 		expectedDuration: scanStartTime + keyTime*time.Duration(max(min(maxKeyCount, maxBytes/typicalKeyBytes), 0)),
 	}
 }

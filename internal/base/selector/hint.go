@@ -52,6 +52,22 @@ type Hint struct {
 	Requirements []Requirement
 }
 
+// GetMemorySize approximates the bytes that h occupies.
+func (h *Hint) GetMemorySize() int64 {
+	const requirementBytes, valueBytes = 96, 32
+	if h == nil {
+		return 0
+	}
+	size := len(h.APIVersion)
+	for _, requirement := range h.Requirements {
+		size += requirementBytes + len(requirement.Attribute.Name)
+		for _, value := range requirement.Values {
+			size += valueBytes + len(value)
+		}
+	}
+	return int64(size)
+}
+
 // MatchValue reports whether the client may need value, which is in the form that the client wrote. It does not allocate.
 func (h *Hint) MatchValue(value []byte) bool {
 	if h == nil {

@@ -53,8 +53,8 @@ type ScanRequest struct {
 
 // codeHint drops the hint before format version 6.
 func codeHint(c *codec.Codec, hint **selector.Hint) {
-	encoded := (*hint).Encode()
 	if c.HasVersion(codec.Version6) {
+		encoded := (*hint).Encode()
 		if c.CodeBytes(&encoded); c.IsDecoding() {
 			*hint = selector.Decode(encoded)
 		}

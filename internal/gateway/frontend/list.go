@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
@@ -45,9 +46,10 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		request: gateway.ListRequest{
 			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: min(max(request.Limit, 0), maxListLimit),
 			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
+			Hint: selector.FindInRequest(message),
 		},
 	}
-	c.cost += int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0)) * routeOverheadBytes
+	c.cost += c.request.Hint.GetMemorySize() + int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0)) * routeOverheadBytes
 	scope := h.frontend.getState().GetLayout().FindSpanScope(span)
 	c.trace.listSpan, c.trace.counts.Lists = &c.request.Span, 1
 	if !span.IsSingleKey() {

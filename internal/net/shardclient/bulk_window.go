@@ -48,7 +48,7 @@ type bulkWindow struct {
 	waiting, urgent flowcontrol.FairQueue[bulkFlow, *bulkCall]
 	timer           *eventloop.Timer
 	// The replies of scans and of history reads each have a fill ratio.
-	scanFillRatio, changesFillRatio float64
+	scanFillRatio, filteredFillRatio, changesFillRatio float64
 }
 
 type bulkFlow struct {
@@ -78,7 +78,7 @@ type bulkCall struct {
 
 func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
 	return &bulkWindow{
-		loop: loop, openCounts: map[domain.NodeID]int{}, pageQueues: map[pageQueueKey]*pageQueue{}, scanFillRatio: 1, changesFillRatio: 1,
+		loop: loop, openCounts: map[domain.NodeID]int{}, pageQueues: map[pageQueueKey]*pageQueue{}, scanFillRatio: 1, filteredFillRatio: 1, changesFillRatio: 1,
 		limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()),
 	}
 }
@@ -90,7 +90,10 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	case *wire.ScanRequest:
 		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
 		if call.maxBytes, call.isCount = typed.MaxBytes, typed.Limit == 0; typed.Limit > wire.MaxSmallLimit {
-			call.fillRatio = &w.scanFillRatio
+			if call.fillRatio = &w.scanFillRatio; typed.Hint != nil {
+				// Each scan of a filtered list has another end.
+				call.flow.end, call.fillRatio = "", &w.filteredFillRatio
+			}
 		}
 	case *wire.ChangesRequest:
 		call.flow.end, call.isUrgent = typed.Span.End, typed.IsUrgent
