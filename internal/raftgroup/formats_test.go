@@ -9,7 +9,6 @@ import (
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
 		"suspicionRecord":    wiretest.NewZero[suspicionRecord],
-		"positionReply":      wiretest.NewZero[positionReply],
 		"drainedReplicaList": wiretest.NewZero[drainedReplicaList],
 	}, "raftMessage.deferral")
 }

@@ -2,7 +2,6 @@ package raftgroup
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -33,9 +32,12 @@ func (s *groupSet) registerPeerHandlers() {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, query *positionQuery) {
+		s.handlePositionQuery(query, func(reply *positionReply) { s.loop.Reply(caller, reply) })
+	})
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *snapshot.ChunkRequest) {
 		if request.To == 0 {
-			s.handlePositionQuery(caller, request)
+			s.handleWrappedPositionQuery(caller, request)
 		} else if group := s.acceptPeerMessage(&request.PeerHeader); group != nil {
 			group.sender.ServeChunk(caller, request)
 		} else {
@@ -72,13 +74,11 @@ func (s *groupSet) acceptPeerMessage(header *raftstore.PeerHeader) *Group {
 func (g *Group) learnCommitIndex(message *raftMessage) {
 	kind := raftpb.MessageType(message.Type)
 	isNeeded := kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgPreVote && !g.isVoter()
-	if !isNeeded || g.leader != 0 || message.Commit <= g.hardState.GetCommit() {
+	if !isNeeded || g.leader != 0 || message.Applied.Index <= g.hardState.GetCommit() {
 		return
 	}
-	if term, err := g.store.GetLog().GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
-		g.step(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(uint64(g.ID)), Term: new(g.GetTerm()), Index: new(message.Commit), LogTerm: &term, Commit: new(message.Commit),
-		})
+	if term, err := g.store.GetLog().GetTerm(g.ID, message.Applied.Index); err == nil && term == message.Applied.Term {
+		g.step(newCommitMessage(uint64(g.ID), g.GetTerm(), message.Applied))
 		_ = g.raft.ForgetLeader() // fails for no state
 	}
 }
@@ -121,7 +121,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			g.store.RequestWrite() // See scheduleAppend.
 		}
 	case raftpb.MsgHeartbeatResp:
-		g.latencies.recordReport(g.peers.getPeer(message.From), time.Duration(message.RejectHint))
+		g.latencies.recordReport(g.peers.getPeer(message.From), message.QuorumLatency)
 	case raftpb.MsgPreVote:
 		if g.isRaftLeader {
 			g.peers.getPeer(message.From).contactTime = 0 // The sender does not follow this leader.

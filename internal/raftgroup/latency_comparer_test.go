@@ -20,7 +20,7 @@ func TestLeaderWithoutCoordinatorsTransfersToAFollowerWithoutAReport(t *testing.
 		leader, followers := c.waitForLeader(c.nodes)
 		c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
 			if hasRaftType(message, raftpb.MsgHeartbeatResp) && (!hasUpgradedFollower || from != followers[1].id) {
-				message.(*raftMessage).RejectHint = 0
+				message.(*raftMessage).QuorumLatency = 0
 			}
 			return true
 		}

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"hash/crc32"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -9,12 +10,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
-// snapshot: it tells the recipient to fetch one. In a pre-vote and its answer, Commit and RejectHint may be the
-// index and the term of the sender's last applied entry; see Group.learnCommitIndex. In a MsgHeartbeatResp,
-// RejectHint is the sender's quorum latency in nanoseconds.
+// snapshot: it tells the recipient to fetch one.
 type raftMessage struct {
 	raftstore.PeerHeader
 	Type       int32
@@ -36,6 +36,10 @@ type raftMessage struct {
 	DataChecksum uint32
 	// StorageListsVersion is set only by v0.5.0, and ignored.
 	StorageListsVersion uint64
+	// Applied may be the sender's last applied entry, in a pre-vote and its answer; see Group.learnCommitIndex.
+	Applied wal.Position
+	// QuorumLatency is the sender's, in a MsgHeartbeatResp.
+	QuorumLatency time.Duration
 	// deferral is not encoded.
 	deferral wire.Deferral
 }
@@ -45,13 +49,24 @@ func (m *raftMessage) GetDeferral() wire.Deferral { return m.deferral }
 
 // Code implements codec.Coder.
 func (m *raftMessage) Code(c *codec.Codec) {
+	if c.HasVersion(codec.Version6) {
+		m.codeCommonFields(c, &m.Commit, &m.RejectHint)
+		codec.CodeInt(c, &m.Applied.Index)
+		codec.CodeInt(c, &m.Applied.Term)
+		codec.CodeInt(c, &m.QuorumLatency)
+	} else {
+		m.codeFormat5(c)
+	}
+}
+
+func (m *raftMessage) codeCommonFields(c *codec.Codec, commit, rejectHint *uint64) {
 	m.PeerHeader.Code(c)
 	codec.CodeInt(c, &m.Type)
 	codec.CodeInt(c, &m.LogTerm)
 	codec.CodeInt(c, &m.Index)
-	codec.CodeInt(c, &m.Commit)
+	codec.CodeInt(c, commit)
 	c.CodeBool(&m.Reject)
-	codec.CodeInt(c, &m.RejectHint)
+	codec.CodeInt(c, rejectHint)
 	c.CodeBytes(&m.Context)
 	codec.CodeList(c, &m.Entries, (*raftEntry).Code)
 	c.CodeBool(&m.IsNearFull)
@@ -135,7 +150,24 @@ func (m *confirmMessage) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*confirmMessage) GetKind() wire.Kind { return 41 }
 
+// positionQuery asks a voter for its positionReply on behalf of a suspect replica.
+type positionQuery struct{ raftstore.PeerHeader }
+
+// Code implements codec.Coder.
+func (m *positionQuery) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version6, true)
+	m.PeerHeader.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*positionQuery) GetKind() wire.Kind { return 49 }
+
+// GetKind implements wire.Message.
+func (*positionReply) GetKind() wire.Kind { return 50 }
+
 func init() {
+	wire.Register[positionQuery]()
+	wire.Register[positionReply]()
 	wire.Register[raftMessage]()
 	wire.Register[confirmMessage]()
 }

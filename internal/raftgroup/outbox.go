@@ -77,10 +77,10 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		encoded.LogChecksum = o.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}
 	if message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && !o.core.isVoter() {
-		encoded.Commit, encoded.RejectHint = o.core.applied.Index, o.core.applied.Term
+		encoded.Applied.Index, encoded.Applied.Term = o.core.applied.Index, o.core.applied.Term
 	}
 	if message.GetType() == raftpb.MsgHeartbeatResp {
-		encoded.RejectHint = uint64(max(*o.quorumLatency, 1))
+		encoded.QuorumLatency = max(*o.quorumLatency, 1)
 	}
 	encoded.DataChecksum = encoded.computeDataChecksum()
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)

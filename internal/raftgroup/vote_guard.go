@@ -29,7 +29,7 @@ type voteGuard struct {
 	hasBounds bool
 }
 
-// positionReply answers a suspect replica, inside a snapshot.ChunkReply. See voteGuard.
+// positionReply answers a positionQuery. See voteGuard.
 type positionReply struct {
 	Term uint64
 	// Last is the end of the sender's log.

@@ -5,13 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -58,8 +55,8 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 		d.suspicion.clearReplica(d.core.ID)
 	}
 	if guard.hasBounds && d.core.GetTerm() < guard.term {
-		// The replica enters that term as after a rejection, so that it can campaign for the next one.
-		d.core.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(d.core.ID)), Term: new(guard.term), Reject: new(true)})
+		// The replica enters that term, so that it can campaign for the next one.
+		d.core.step(newTermMessage(uint64(d.core.ID), guard.term))
 	}
 	if guard.hasBounds && d.core.leader != 0 {
 		return
@@ -71,11 +68,14 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 		if id == d.core.ID {
 			continue
 		}
-		query := &snapshot.ChunkRequest{PeerHeader: d.outbox.newPeerHeader(0, 0), Transfer: uint64(id)}
-		d.loop.Call(id.GetNode(), query, positionQueryTimeout, func(message wire.Message, _ error) {
-			var answer positionReply
-			if reply, ok := message.(*snapshot.ChunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
-				guard.addAnswer(id, &answer)
+		query := positionQuery{d.outbox.newPeerHeader(id, 0)}
+		var request wire.Message = &query
+		if !d.loop.IsVersionActive(codec.Version6) {
+			request = wrapPositionQuery(query)
+		}
+		d.loop.Call(id.GetNode(), request, positionQueryTimeout, func(message wire.Message, _ error) {
+			if answer, ok := unwrapPositionReply(message).(*positionReply); ok {
+				guard.addAnswer(id, answer)
 			}
 		})
 	}
@@ -87,13 +87,10 @@ func (d *voteGuardDriver) buildPositionReply() *positionReply {
 
 // handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
 // A query is no contact, since its sender takes no part in the group yet.
-func (s *groupSet) handlePositionQuery(caller eventloop.Caller, query *snapshot.ChunkRequest) {
-	query.To = domain.ReplicaID(query.Transfer)
+func (s *groupSet) handlePositionQuery(query *positionQuery, sendReply func(*positionReply)) {
 	if group := s.findRecipient(&query.PeerHeader); group != nil {
 		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
-		group.guardDriver.answerPositionQuery(func(reply *positionReply) {
-			s.loop.Reply(caller, &snapshot.ChunkReply{Batch: codec.Append(nil, reply)})
-		})
+		group.guardDriver.answerPositionQuery(sendReply)
 	} else if s.owner.isDiskVerified() {
 		// All peers of a damaged replica may be waiting for its answer, and then send no pre-votes.
 		s.rebuilder.OfferPeer(query.PeerHeader, 0)

@@ -14,7 +14,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
-	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -132,7 +131,7 @@ func TestWaitingReplicaIsInactiveToItsLeader(t *testing.T) {
 	leader, followers := c.waitForLeader(c.nodes)
 	id := followers[0].getGroup().ID
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isAnswer := message.(*snapshot.ChunkReply)
+		_, isAnswer := message.(*positionReply)
 		return !isAnswer
 	}
 	c.restartOnCopy(followers[0], followers[0].copyDisk())

@@ -31,7 +31,7 @@ const (
 // ChunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
 // Transfer with an empty Cursor.
 //
-// If To is zero, it is a position query for the replica Transfer, and ChunkReply.Batch holds a positionReply.
+// In format version 5, a request whose To is zero wraps a position query of package raftgroup.
 // That works in format version 3 too, where v0.3.0 refuses it.
 type ChunkRequest struct {
 	raftstore.PeerHeader
