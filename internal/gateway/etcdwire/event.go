@@ -24,6 +24,8 @@ type Event struct {
 	// WatcherCount is the expected number of deliveries. If it is small, the last of them recycles the encoding.
 	// A wrong count costs only time.
 	WatcherCount int
+	// Attributes caches what the hints of watchers test. It belongs to the loop.
+	Attributes []EventAttribute
 
 	// bodySizes are the encoded sizes without and with prev_kv.
 	bodySizes [2]int

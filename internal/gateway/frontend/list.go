@@ -49,7 +49,7 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 			Hint: selector.FindInRequest(message),
 		},
 	}
-	c.cost += c.request.Hint.GetMemorySize() + int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0)) * routeOverheadBytes
+	c.cost += c.request.Hint.GetMemorySize() + int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0))*routeOverheadBytes
 	scope := h.frontend.getState().GetLayout().FindSpanScope(span)
 	c.trace.listSpan, c.trace.counts.Lists = &c.request.Span, 1
 	if !span.IsSingleKey() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
@@ -70,7 +71,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		h.isUrgent = true
 		converted := convertCreateRequest(request.CreateRequest)
 		h.runOnLoop(func() {
-			c.chargeRequest(len(converted.Span.Start) + len(converted.Span.End))
+			c.chargeRequest(len(converted.Span.Start) + len(converted.Span.End) + int(converted.Hint.GetMemorySize()))
 			c.watches.Create(converted)
 		})
 	case *pb.WatchRequest_CancelRequest:
@@ -96,6 +97,7 @@ func convertCreateRequest(request *pb.WatchCreateRequest) watch.Request {
 		WithPrevious: request.PrevKv, WithProgress: request.ProgressNotify,
 		SkipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
 		SkipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+		Hint:         selector.FindInRequest(request.ProtoReflect().GetUnknown()),
 	}
 }
 

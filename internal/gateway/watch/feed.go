@@ -336,7 +336,7 @@ func (f *feed) publishEvents(events []domain.Event) {
 		if len(matches) > 0 {
 			shared := merge.NewEvent(events[index])
 			for _, s := range matches {
-				shared.Shared.WatcherCount += len(s.topic.watchers)
+				shared.Shared.WatcherCount += s.topic.hints.estimateDeliveryCount()
 			}
 			for _, s := range matches {
 				s.handleFeedEvent(shared)

@@ -164,6 +164,7 @@ type Hub struct {
 	fetcher     *RevisionFetcher
 	watchMemory *watchMemory
 	timeline    revisionTimeline
+	attributes  attributeReader
 }
 
 // NewHub returns a hub that handles the feed updates of loop.

@@ -378,7 +378,7 @@ func (c *client) applyResponse(w *clientWatch, response etcdwire.WatchResponse) 
 // selectExpected returns the events that w has yet to receive, up to through.
 func (c *client) selectExpected(w *clientWatch, through domain.Revision) []domain.Event {
 	return slices.DeleteFunc(c.selectEvents(w.Span, w.position, through), func(event domain.Event) bool {
-		return (event.Current.IsLive() && w.SkipsPuts) || (!event.Current.IsLive() && w.SkipsDeletes)
+		return (event.Current.IsLive() && w.SkipsPuts) || (!event.Current.IsLive() && w.SkipsDeletes) || !matchHint(w.Hint, event)
 	})
 }
 

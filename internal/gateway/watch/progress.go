@@ -176,7 +176,7 @@ func (w *watcher) startPeriodicProgress() {
 		switch {
 		case w.stream.window.isOverfull(), w.WithProgress && hasRecentEvents:
 		case w.isReplaying() && !w.WithProgress:
-			if hasRecentEvents || ((w.SkipsPuts || w.SkipsDeletes) && w.getPosition() > w.lastSentRevision) {
+			if hasRecentEvents || ((w.SkipsPuts || w.SkipsDeletes || w.Hint != nil) && w.getPosition() > w.lastSentRevision) {
 				wasReplaying = true
 				w.sendProgress()
 			}

@@ -103,7 +103,7 @@ func (w *watcher) requestMemory(events []*etcdwire.Event, size int64) (class, re
 		return reserve, reserve, true
 	}
 	h, queue := w.stream.hub, w.getResponseClass(size)
-	if size >= minSharedEventBytes && h.sharesAllEvents(events, queue) {
+	if len(events) == 0 || size >= minSharedEventBytes && h.sharesAllEvents(events, queue) {
 		return queue, nil, true
 	}
 	if reserve, hasMemory = h.findResponseMemory(queue); hasMemory && queue.Len() == 0 {

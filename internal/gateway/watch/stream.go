@@ -6,9 +6,11 @@ import (
 	"fmt"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
@@ -31,6 +33,8 @@ type Request struct {
 	WithProgress bool
 	SkipsPuts    bool
 	SkipsDeletes bool
+	// Hint omits the events whose current and previous value it both rejects. It is ignored before format version 6.
+	Hint *selector.Hint
 }
 
 // Sink receives a stream's responses on the loop, in order, at most once per batch of loop events.
@@ -91,6 +95,9 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 func (s *Stream) Create(request Request) {
 	// No revision reaches the bound, and later sums cannot overflow.
 	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
+	if !s.hub.loop.IsVersionActive(codec.Version6) {
+		request.Hint = nil
+	}
 	s.createCount++
 	number := s.createCount
 	start := func(headerRevision domain.Revision) {
@@ -212,10 +219,16 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 
 	h, isResumed := s.hub, request.StartRevision != 0
 	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
-	t := h.admission.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
+	var t *topic
+	if request.Hint != nil && request.StartRevision <= headerRevision {
+		t = h.findPrecedingTopic(request.Span, request.StartRevision-1, headerRevision)
+	}
+	if t == nil {
+		t = h.admission.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
+	}
 	t.mergeEvents()
 	w := &watcher{
-		Request: request, stream: s, streamIndex: len(s.watchers),
+		Request: request, stream: s, streamIndex: len(s.watchers), filter: newHintFilter(request.Hint),
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
 		compactRevision: h.state.CompactRevision, creationRevision: headerRevision, pace: t.newPace(request.StartRevision),
 	}

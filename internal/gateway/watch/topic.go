@@ -18,6 +18,7 @@ type topic struct {
 	state     topicState
 	sources   []*source
 	watchers  []*watcher
+	hints     hintIndex
 	admission admissionRecord
 	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
 	hasExcessOverlap bool
@@ -135,7 +136,7 @@ func (t *topic) mergeEvents() {
 	}
 	t.wasEvicted = false
 	if len(t.Log.Events) > firstIndex {
-		t.visitWatchers(func(w *watcher) { w.handleNewEvents(previousThrough, firstIndex) })
+		t.hints.dispatchEvents(t, previousThrough, firstIndex)
 	}
 	if t.hasProgressWaiters {
 		t.hasProgressWaiters = false

@@ -35,7 +35,7 @@ func (o Options) newWatchMemory() *watchMemory {
 
 // getCost returns a multiple of watchBytes.
 func (r Request) getCost() int64 {
-	return int64(1+keyCopyCount*(len(r.Span.Start)+len(r.Span.End))/watchBytes) * watchBytes
+	return (1 + keyCopyCount*(int64(len(r.Span.Start)+len(r.Span.End))+r.Hint.GetMemorySize())/watchBytes) * watchBytes
 }
 
 func (s *Stream) findOwner(request Request) watchOwner {

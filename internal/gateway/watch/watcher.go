@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -37,7 +38,11 @@ type watcher struct {
 	topic  *topic
 	// topicIndex and streamIndex are the positions in topic.watchers and stream.watchers.
 	topicIndex, streamIndex int
-	state                   watcherState
+	// unindexedPosition is the position in topic.hints.unindexed, if that has the watcher.
+	unindexedPosition int
+	state             watcherState
+	// filter is nil without a hint.
+	filter *hintFilter
 
 	// position never decreases. Every event from StartRevision through position has been sent or
 	// filtered, and none above it. See getPosition for a live watcher.
@@ -87,10 +92,12 @@ func (w *watcher) getPosition() domain.Revision {
 
 func (w *watcher) joinTopic(t *topic) {
 	w.topic, w.topicIndex, t.watchers = t, len(t.watchers), append(t.watchers, w)
+	t.hints.addWatcher(w)
 }
 
 func (w *watcher) leaveTopic() {
 	t := w.topic
+	t.hints.removeWatcher(w)
 	t.watchers[len(t.watchers)-1].topicIndex = w.topicIndex
 	t.watchers = removeUnordered(t.watchers, w.topicIndex)
 }
@@ -128,6 +135,7 @@ func (w *watcher) handleNewEvents(previousThrough domain.Revision, firstIndex in
 // resume sends what is buffered above position, and then waits for whatever is missing.
 func (w *watcher) resume() {
 	h := w.topic.hub
+	maxHintCost := h.attributes.cost + maxStepCost
 	for w.state = stateSending; w.state == stateSending; {
 		switch log := &w.topic.Log; {
 		case w.position >= log.Through:
@@ -135,6 +143,9 @@ func (w *watcher) resume() {
 		case !w.canSend():
 			w.awaitTurn()
 		case w.pace.needsCheck() && w.waitForPace():
+		case w.filter != nil && h.attributes.cost >= maxHintCost:
+			// No window bounds the events that a hint rejects.
+			w.state, w.pace.timer = statePaced, h.loop.RunAfter(time.Microsecond, w.resume)
 		case w.position < log.After && !failpoint.IsEnabled("watcher-stays-below-trimmed-log"):
 			w.moveTo(h.openTopic(w.Span, w.position))
 		default:
@@ -171,11 +182,9 @@ func (w *watcher) sendEvents(start int) {
 		w.expire(w.compactRevision)
 		return
 	}
-	startOffset := log.GetOffset(start)
-	end := log.FindIndexAtOffset(startOffset + w.getResponseLimit())
-	size := log.GetOffset(end) - startOffset
+	events, size, end := w.selectEvents(start)
 	startPosition, hasWaited := w.position, w.memory.timer != nil
-	class, reserve, hasMemory := w.requestMemory(log.Events[start:end], size)
+	class, reserve, hasMemory := w.requestMemory(events, size)
 	if w.hasTurn = false; !hasMemory {
 		return
 	}
@@ -183,7 +192,9 @@ func (w *watcher) sendEvents(start int) {
 		w.position = log.GetRevision(end - 1)
 	}
 	w.pace.uncheckedBytes += size
-	events := log.SelectEvents(start, end, w.SkipsPuts, w.SkipsDeletes)
+	if w.filter == nil {
+		events = log.SelectEvents(start, end, w.SkipsPuts, w.SkipsDeletes)
+	}
 	if len(events) == 0 {
 		return
 	}
@@ -200,6 +211,16 @@ func (w *watcher) sendEvents(start int) {
 	if w.stream.chargeResponse(events, size, class, reserve) && hasWaited {
 		w.topic.resumeSharingWatchers(startPosition, reserve)
 	}
+}
+
+// selectEvents returns the events of the log from index start to end that the next response is charged for, and their size.
+func (w *watcher) selectEvents(start int) (events []*etcdwire.Event, size int64, end int) {
+	if w.filter != nil {
+		return w.selectMatches(start, w.getResponseLimit())
+	}
+	log := &w.topic.Log
+	end = log.FindIndexAtOffset(log.GetOffset(start) + w.getResponseLimit())
+	return log.Events[start:end], log.GetOffset(end) - log.GetOffset(start), end
 }
 
 // fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.

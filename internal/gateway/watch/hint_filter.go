@@ -1,0 +1,142 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+	"unique"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+const (
+	// An event caches at most maxCachedAttributeCount attributes, with values of at most maxAttributeBytes. Any
+	// other attribute is unknown, which bounds the time and the memory that hints can cost an event.
+	maxCachedAttributeCount, maxAttributeBytes = 16, 256
+	// A watcher examines events for about maxStepCost before it lets the loop run. An event costs 1 with its
+	// attributes cached, and otherwise 1 more for each parsedBytesPerCost of its size.
+	maxStepCost, parsedBytesPerCost = 1 << 16, 16
+)
+
+// attributeReader extracts attributes from events, each once for all topics and watchers.
+type attributeReader struct {
+	// views are the current and the previous version of event.
+	event   *etcdwire.Event
+	viewers [2]payload.Viewer
+	views   [2]kubeobject.View
+	// cost grows with all work on hints.
+	cost int
+}
+
+// readAttribute returns the attribute in the current and in the previous version of event.
+func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey) *[2]etcdwire.AttributeValue {
+	for index := range event.Attributes {
+		if cached := &event.Attributes[index]; cached.Key == key {
+			return &cached.Values
+		}
+	}
+	if len(event.Attributes) >= maxCachedAttributeCount {
+		return &unknownValues
+	}
+	if r.event != event {
+		r.event, r.cost = event, r.cost+event.GetSize(true)/parsedBytesPerCost
+		for side, version := range [...]*domain.KeyValue{&event.Current, &event.Previous} {
+			r.views[side] = r.viewers[side].ReadView(event.Current.Key, version.Value)
+		}
+	}
+	added := etcdwire.EventAttribute{Key: key}
+	for side := range r.views {
+		value, presence := r.views[side].GetAttribute(key.Value().Attribute)
+		if apiVersion := key.Value().APIVersion; len(value) <= maxAttributeBytes && (apiVersion == "" || apiVersion == string(r.views[side].APIVersion)) {
+			added.Values[side] = etcdwire.AttributeValue{Value: bytes.Clone(value), Presence: presence}
+		}
+	}
+	event.Attributes = append(event.Attributes, added)
+	return &event.Attributes[len(event.Attributes)-1].Values
+}
+
+var unknownValues [2]etcdwire.AttributeValue
+
+type attributeKey = unique.Handle[etcdwire.AttributeKey]
+
+// listSides returns the indexes of the versions of event that exist: 0 is the current one, and 1 the previous one.
+// A previous version that has been compacted exists, and its attributes are unknown.
+func listSides(event *etcdwire.Event) []int {
+	switch {
+	case !event.Current.IsLive():
+		return bothSides[1:]
+	case event.Current.Version == 1 && !event.Previous.IsLive(), failpoint.IsEnabled("hint-ignores-previous-value"):
+		return bothSides[:1]
+	}
+	return bothSides
+}
+
+var bothSides = []int{0, 1}
+
+// hintFilter is the state of a watcher with a hint.
+type hintFilter struct {
+	// keys has an element for each requirement.
+	keys []attributeKey
+	// candidates is set during a call from hintIndex.dispatchEvents. It has the ascending indexes of the only new
+	// events that can match.
+	candidates []int
+	membership indexMembership
+}
+
+func newHintFilter(hint *selector.Hint) *hintFilter {
+	if hint == nil {
+		return nil
+	}
+	filter := &hintFilter{}
+	for _, requirement := range hint.Requirements {
+		filter.keys = append(filter.keys, unique.Make(etcdwire.AttributeKey{APIVersion: hint.APIVersion, Attribute: requirement.Attribute}))
+	}
+	return filter
+}
+
+// matchEvent reports whether the watcher's filters pass event, and its hint one of the event's versions.
+func (w *watcher) matchEvent(event *etcdwire.Event) bool {
+	if isPut := event.Current.IsLive(); isPut && w.SkipsPuts || !isPut && w.SkipsDeletes {
+		return false
+	}
+	reader := &w.topic.hub.attributes
+	return slices.ContainsFunc(listSides(event), func(side int) bool {
+		for index, key := range w.filter.keys {
+			if read := &reader.readAttribute(event, key)[side]; !w.Hint.Requirements[index].MatchAttribute(read.Value, read.Presence) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// findCandidate returns the first index from start on whose event can match, or eventCount.
+func (f *hintFilter) findCandidate(start, eventCount int) int {
+	if f.candidates == nil {
+		return start
+	}
+	if position, _ := slices.BinarySearch(f.candidates, start); position < len(f.candidates) {
+		return f.candidates[position]
+	}
+	return eventCount
+}
+
+// selectMatches returns the matches among the events of the log from index start to end, and their size. It ends
+// between revisions, after maxSize or maxStepCost.
+func (w *watcher) selectMatches(start int, maxSize int64) (matches []*etcdwire.Event, size int64, end int) {
+	log, reader := &w.topic.Log, &w.topic.hub.attributes
+	maxCost := reader.cost + maxStepCost
+	for end = w.filter.findCandidate(start, len(log.Events)); end < len(log.Events); end = w.filter.findCandidate(end+1, len(log.Events)) {
+		if end > start && (size >= maxSize || reader.cost >= maxCost) && log.GetRevision(end) != log.GetRevision(end-1) {
+			break
+		}
+		if reader.cost++; w.matchEvent(log.Events[end]) {
+			matches, size = append(matches, log.Events[end]), size+log.GetOffset(end+1)-log.GetOffset(end)
+		}
+	}
+	return matches, size, end
+}
