@@ -96,6 +96,8 @@ func describeGoal(goal admin.Goal) []string {
 	switch {
 	case goal.AddedShard != 0:
 		return []string{fmt.Sprintf("add shard %d", goal.AddedShard)}
+	case goal.Index != nil:
+		return []string{"index " + goal.Index.String()}
 	case goal.RemovedShard != 0:
 		return []string{fmt.Sprintf("remove shard %d", goal.RemovedShard)}
 	case goal.DrainedNode != 0:

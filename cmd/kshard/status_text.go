@@ -109,6 +109,10 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		fmt.Fprintln(output, "\nRULES")
 		printRules(output, status.Rules)
 	}
+	if len(status.Indexes) > 0 {
+		fmt.Fprintln(output, "\nINDEXES")
+		printIndexes(output, status.Indexes)
+	}
 	printResolvedAlarms(output, status.Nodes, rowLimit)
 	printRemovedShardDirectories(output, status.Nodes, rowLimit)
 }

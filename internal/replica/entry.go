@@ -80,6 +80,9 @@ const (
 	kindSealFill
 	kindAmendIngest
 	kindDeletion
+	kindSetIndexes
+	kindBackfill
+	kindPurgeIndex
 )
 
 func newCommand(kind uint8) command {
@@ -100,6 +103,12 @@ func newCommand(kind uint8) command {
 		return &amendIngestCommand{}
 	case kindDeletion:
 		return &deletionCommand{}
+	case kindSetIndexes:
+		return &setIndexesCommand{}
+	case kindBackfill:
+		return &backfillCommand{}
+	case kindPurgeIndex:
+		return &purgeIndexCommand{}
 	}
 	return nil
 }

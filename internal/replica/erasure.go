@@ -19,7 +19,7 @@ const (
 // HasDiscardedHistory reports whether the node has a replica of shard without a version that a compaction at revision discards.
 func (s *Service) HasDiscardedHistory(shard domain.ShardID, revision domain.Revision) bool {
 	r := s.findReplica(shard)
-	return r != nil && r.state.DiscardedRevision >= revision
+	return r != nil && r.state.DiscardedRevision >= revision && !r.store.GetIndexState().NeedsPurge()
 }
 
 // EraseDeletedValues removes all that the node's replica of shard has deleted from the files of its database. It returns

@@ -38,7 +38,7 @@ func newLeader(r *replica) *leader {
 	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
 	l.cleanup = newCleanup(l)
 	l.startMoves()
-	l.tasks = append(l.tasks, l.loop.StartTask(l.runDeleter))
+	l.tasks = append(l.tasks, l.loop.StartTask(l.runDeleter), l.loop.StartTask(l.runIndexer))
 	l.rounds.requestRound()
 	return l
 }

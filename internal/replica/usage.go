@@ -63,7 +63,7 @@ func (l *leader) sampleUsage(key string, write *wire.Write) {
 func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest) {
 	reply, spans := l.usage.finished, l.state.Spans
 	reply.IsNearFull, reply.DiscardedRevision = l.group.IsNearFull(), l.state.DiscardedRevision
-	l.readInBackground(func() error {
+	l.readInBackground(func() (err error) {
 		reply.DiskBytes = l.db.GetDiskUsage()
 		for _, owned := range spans {
 			blocks, err := l.store.ListBlocks(owned.Span)
@@ -77,7 +77,8 @@ func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest
 				reply.Blocks = append(reply.Blocks, blocks...)
 			}
 		}
-		return nil
+		reply.Indexes, err = l.describeIndexes()
+		return err
 	}, func(isValid bool) {
 		if !isValid {
 			l.refuse(caller, wire.StatusBusy)

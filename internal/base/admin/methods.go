@@ -29,14 +29,14 @@ const (
 )
 
 // readOnlyMethods need no CallID, because they change nothing or are idempotent. Every other method gets one, also a future one.
-var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop, MethodErase}
+var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodListIndexes, MethodFindRevision, MethodTop, MethodErase}
 
 // NeedsCallID reports whether a call of method may change the cluster.
 func NeedsCallID(method string) bool { return !slices.Contains(readOnlyMethods, method) }
 
 // NeedsStartVersion reports whether a late call of method with body could revert a later command.
 func NeedsStartVersion(method string, body any) bool {
-	methods := []string{MethodSplit, MethodMove, MethodCancel, MethodRemoveShard, MethodDrainNode, MethodSetRule, MethodClearRules, MethodSetBalancer, MethodSettings}
+	methods := []string{MethodSplit, MethodMove, MethodCancel, MethodRemoveShard, MethodDrainNode, MethodSetRule, MethodClearRules, MethodSetBalancer, MethodSettings, MethodAddIndex, MethodRemoveIndex}
 	return slices.Contains(methods, method) && body != SettingsRequest{}
 }
 
@@ -173,6 +173,8 @@ type Goal struct {
 	DrainedNode domain.NodeID `json:"drained_node,omitempty"`
 	// RemovedNode no longer exists.
 	RemovedNode domain.NodeID `json:"removed_node,omitempty"`
+	// Index is complete on all shards.
+	Index *domain.Index `json:"index,omitempty"`
 	// GatewayCatalogVersion has reached every live gateway.
 	GatewayCatalogVersion uint64 `json:"gateway_catalog_version,omitempty"`
 	// NeedsStartVersion makes a ping request Progress.StartVersion.

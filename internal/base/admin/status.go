@@ -24,6 +24,7 @@ type Status struct {
 	Types    []Type           `json:"types"`
 	Moves    []Move           `json:"moves"`
 	Rules    []Rule           `json:"rules"`
+	Indexes  []Index          `json:"indexes"`
 	Problems []Problem        `json:"problems"`
 	// UncountedSpans were not counted in time, so Types may lack some of their types.
 	UncountedSpans []keyspace.Route `json:"uncounted_spans,omitempty"`

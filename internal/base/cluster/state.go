@@ -157,6 +157,8 @@ type State struct {
 	Settings  Settings  `json:"settings"`
 	Sequencer Sequencer `json:"sequencer"`
 	Leases    Leases    `json:"leases,omitzero" since:"5"`
+	// Indexes is read through ListIndexes.
+	Indexes IndexSettings `json:"indexes,omitzero" since:"6"`
 	// Rules is sorted by Prefix, and their spans are disjoint.
 	Rules []PlacementRule `json:"rules"`
 	// Moves is sorted by ID. A move is removed once both of its shards have finished it.

@@ -9,6 +9,7 @@ import (
 
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
+		"Index":         wiretest.NewZero[domain.Index],
 		"Event":         wiretest.NewZero[domain.Event],
 		"ReplicaID":     wiretest.NewZero[domain.ReplicaID],
 		"StoredVersion": wiretest.NewZero[domain.StoredVersion],

@@ -229,6 +229,21 @@ func (m *Block) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.ByteCount)
 }
 
+// IndexUsage is the state of one index on one shard.
+type IndexUsage struct {
+	Definition domain.Index
+	IsComplete bool
+	// RemainingKeyCount is the number of live keys that the backfill has not covered.
+	RemainingKeyCount int64
+}
+
+// Code implements codec.Coder.
+func (m *IndexUsage) Code(c *codec.Codec) {
+	m.Definition.Code(c)
+	c.CodeBool(&m.IsComplete)
+	codec.CodeInt(c, &m.RemainingKeyCount)
+}
+
 // UsageReply describes the leader's last complete sampling window.
 type UsageReply struct {
 	Header
@@ -247,6 +262,7 @@ type UsageReply struct {
 	DiscardedRevision domain.Revision
 	// ApplyDuration is the part of Window in which the leader was applying log entries.
 	ApplyDuration time.Duration
+	Indexes       []IndexUsage
 }
 
 // Code implements codec.Coder.
@@ -263,6 +279,9 @@ func (m *UsageReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.DiscardedRevision)
 	if c.HasVersion(codec.Version3) {
 		codec.CodeInt(c, &m.ApplyDuration)
+	}
+	if c.HasVersion(codec.Version6) {
+		codec.CodeList(c, &m.Indexes, (*IndexUsage).Code)
 	}
 }
 

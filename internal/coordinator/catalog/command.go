@@ -80,7 +80,7 @@ var commandTypes = []Command{
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, SetWitnesses{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{}, StartDeletion{}, DecideDeletion{}, FinishDeletion{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
-	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, CreateStartVersion{}, reserveLeases{},
+	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, CreateStartVersion{}, reserveLeases{}, SetIndex{},
 }
 
 func getCommandName(command Command) string {

@@ -49,13 +49,17 @@ func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.Placemen
 	return slices.DeleteFunc(slices.Clone(state.Rules), func(rule cluster.PlacementRule) bool { return span.ContainsSpan(rule.GetSpan()) })
 }
 
+// listEmptyTargetWarnings takes the span of target. A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
+func (c *adminController) listEmptyTargetWarnings(task *eventloop.Task, target admin.Target, span keyspace.Span) []string {
+	if !target.IsResource() || !c.keys.isKnownEmpty(task, span) {
+		return nil
+	}
+	return []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
+}
+
 // replaceRules makes rules the only ones inside span, which target names. The goal ends with warnings.
 func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule, warnings ...string) (admin.Goal, error) {
-	var goal admin.Goal
-	// A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
-	if target.IsResource() && c.keys.isKnownEmpty(task, span) {
-		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
-	}
+	goal := admin.Goal{Warnings: c.listEmptyTargetWarnings(task, target, span)}
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	previous, command := c.View.GetState(), catalog.ReplaceRules{Span: span, Rules: rules}

@@ -32,6 +32,8 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 		return admin.Progress{IsDone: c.groups.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
 	case goal.GatewayCatalogVersion != 0:
 		return c.getGatewayProgress(state, goal.GatewayCatalogVersion), nil
+	case goal.Index != nil:
+		return c.getIndexProgress(task, *goal.Index)
 	case goal.RemovedShard != 0:
 		return c.getRemovalProgress(state, goal.RemovedShard)
 	case goal.DrainedNode != 0:

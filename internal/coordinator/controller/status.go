@@ -65,7 +65,7 @@ func (r *statusReporter) describeCluster() admin.Status {
 		ClusterID: fmt.Sprintf("%x", state.ClusterID), IsReady: len(state.Routing) > 0,
 		IsBalancerEnabled: state.Settings.IsBalancerEnabled, CompactRevision: state.CompactRevision,
 		Spans: append([]keyspace.Route{}, state.Routing...), Types: r.describeTypes(state), Rules: describeRules(state),
-		Shards: []admin.Shard{}, Moves: []admin.Move{},
+		Shards: []admin.Shard{}, Moves: []admin.Move{}, Indexes: r.describeIndexes(),
 	}
 	for _, node := range state.Nodes {
 		status.Nodes = append(status.Nodes, r.describeNode(node))

@@ -21,7 +21,7 @@ const (
 var errNotAdmin = status.Error(codes.PermissionDenied, "kshard: the admin API requires an admin client certificate")
 
 // unloggedMethods change nothing and return no objects. Every other method is logged, also a future one.
-var unloggedMethods = []string{admin.MethodStatus, admin.MethodProgress, admin.MethodListRules}
+var unloggedMethods = []string{admin.MethodStatus, admin.MethodProgress, admin.MethodListRules, admin.MethodListIndexes}
 
 // dataAction is one kind of call of a backup, a restore or an import on one connection.
 type dataAction struct {

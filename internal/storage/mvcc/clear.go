@@ -24,10 +24,10 @@ func (w *Writer) clearSpan(span keyspace.Span) error {
 	}
 	w.clearedSpan = &span
 	w.deleteRange(keys)
+	w.store.indexes.ClearSpan(span)
 	current := w.updateState()
 	current.generation++
-	lastRevision := max(current.lastImported, w.store.segment.lastRevision)
-	current.clears = append(current.clears, clearedSpan{span, current.generation, lastRevision})
+	current.clears = append(current.clears, clearedSpan{span, current.generation, w.store.getLastRevision()})
 
 	deadlineCount := w.store.blocks.deadlineCount
 	if err := w.clearBlocks(span); err != nil || w.store.blocks.deadlineCount == deadlineCount {

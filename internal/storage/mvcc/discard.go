@@ -22,8 +22,11 @@ func (w *Writer) Discard(compactRevision domain.Revision, limit int, elapsed tim
 	if w.marks.tracksUntypedKeys {
 		w.store.state.rootMark.startUntypedBounds()
 	}
-	isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
-	return isComplete, w.finishCall(err)
+	areIndexesComplete, err := w.store.indexes.DiscardEntries(w.store.state.compactRevision, max(limit, 1))
+	if err == nil {
+		isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
+	}
+	return isComplete && areIndexesComplete, w.finishCall(err)
 }
 
 // HasImportedChanges reports whether the imported log has a change that Discard has not deleted.

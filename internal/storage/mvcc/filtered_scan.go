@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/objectindex"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	maxExaminedBytes = 16 << 20
 	// A batch of candidates ends at maxBatchCount keys, or at maxBatchBytes of stored values.
 	maxBatchCount, maxBatchBytes = 1024, 2 << 20
+	// maxIndexSeekCount bounds the candidates that one read takes from an index, of which many may not be live.
+	maxIndexSeekCount = 8192
 	// A reply has at most maxSplitKeyCount split keys, with about maxSplitKeyBytes.
 	maxSplitKeyCount, maxSplitKeyBytes = 64, 16 << 10
 )
@@ -41,9 +44,14 @@ type candidate struct {
 }
 
 // readMatches sets the KeyValues, HasMore, ResumeKey and SplitKeys of the reply.
-func (m *matchScanner) readMatches() error {
+func (m *matchScanner) readMatches(v *view) error {
 	m.remainingBytes = getByteLimit(m.request.MaxBytes)
-	err := m.addBlockCandidates()
+	cursor, err := objectindex.OpenCursor(v, m.request.Span, m.request.Revision, m.request.Hint)
+	if cursor != nil {
+		err = m.addIndexCandidates(cursor)
+	} else if err == nil {
+		err = m.addBlockCandidates()
+	}
 	if err == nil {
 		err = m.finishBatch()
 	}
@@ -51,6 +59,27 @@ func (m *matchScanner) readMatches() error {
 		return nil
 	}
 	return err
+}
+
+// addIndexCandidates adds the keys of cursor that are live at the revision.
+func (m *matchScanner) addIndexCandidates(cursor *objectindex.Cursor) error {
+	for start, seekCount := "", 0; ; seekCount++ {
+		key, isFound, err := cursor.SeekKey(start)
+		switch {
+		case !isFound:
+			return err
+		case seekCount == maxIndexSeekCount:
+			m.reply.ResumeKey = key
+			return nil
+		case m.versions.seekVersion(key, m.request.Revision) && m.versions.isLive():
+			err = m.addCandidate()
+		default:
+			err = m.versions.Error()
+		}
+		if start = key + "\x00"; err != nil {
+			return err
+		}
+	}
 }
 
 // addBlockCandidates adds every live key of a span within two blocks, or else of its first block.

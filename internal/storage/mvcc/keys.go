@@ -1,18 +1,17 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
-	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // The first byte of a Pebble key names its table. Bytes 0 and 1 belong to the replication layer
-// and the shard. docs/storage-format.md describes each table.
+// and the shard, and those after tableVersions to objectindex. docs/storage-format.md describes each table.
 const (
 	tableState byte = iota + 2
 	tableBlocks
@@ -28,10 +27,7 @@ const (
 )
 
 const (
-	// terminator ends an escaped string. The escaping keeps the bytewise order.
-	terminator = 0
-	// escape precedes the successor of byte 0 or 1.
-	escape = 1
+	terminator, escape = engine.Terminator, engine.Escape
 
 	revisionSize = 8
 	maxRevision  = domain.Revision(math.MaxInt64)
@@ -39,39 +35,9 @@ const (
 
 var errCorrupt = errors.New("malformed record in the MVCC store; replace this replica")
 
-func appendEscaped(buffer []byte, text string) []byte {
-	if strings.IndexByte(text, terminator) < 0 && strings.IndexByte(text, escape) < 0 {
-		return append(buffer, text...)
-	}
-	for index := range len(text) {
-		if character := text[index]; character <= escape {
-			buffer = append(buffer, escape, character+1)
-		} else {
-			buffer = append(buffer, character)
-		}
-	}
-	return buffer
-}
-
-func decodeEscaped(escaped []byte) string {
-	if bytes.IndexByte(escaped, escape) < 0 {
-		return string(escaped)
-	}
-	text := make([]byte, 0, len(escaped))
-	for index := 0; index < len(escaped); index++ {
-		character := escaped[index]
-		if character == escape && index+1 < len(escaped) {
-			index++
-			character = escaped[index] - 1
-		}
-		text = append(text, character)
-	}
-	return string(text)
-}
-
 // appendPrefix appends the table, the escaped name and the terminator.
 func appendPrefix(buffer []byte, table byte, name string) []byte {
-	return append(appendEscaped(append(buffer, table), name), terminator)
+	return append(engine.AppendEscaped(append(buffer, table), name), terminator)
 }
 
 func appendRevision(buffer []byte, revision domain.Revision) []byte {
@@ -93,9 +59,9 @@ func newTableRange(table byte) keyRange { return keyRange{[]byte{table}, []byte{
 
 // newSpanRange returns the keys of table whose escaped name is in span.
 func newSpanRange(table byte, span keyspace.Span) keyRange {
-	result := keyRange{appendEscaped([]byte{table}, span.Start), []byte{table + 1}}
+	result := keyRange{engine.AppendEscaped([]byte{table}, span.Start), []byte{table + 1}}
 	if span.End != "" {
-		result.upper = appendEscaped([]byte{table}, span.End)
+		result.upper = engine.AppendEscaped([]byte{table}, span.End)
 	}
 	return result
 }

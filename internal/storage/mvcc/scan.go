@@ -30,7 +30,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 	reply = &wire.ScanReply{}
 	if request.Hint != nil && request.Limit > 0 {
 		scanner := matchScanner{store: s, versions: versions, request: request, reply: reply}
-		return reply, scanner.readMatches()
+		return reply, scanner.readMatches(&v)
 	}
 	remaining := request.Span
 	if request.Limit > 0 {

@@ -1,5 +1,5 @@
-// Package mvcc stores the versions, change log, live-key counts and TTL index of one replica in a
-// Pebble database. docs/storage-format.md describes the layout.
+// Package mvcc stores the versions, change log, live-key counts, TTL index and object indexes of one
+// replica in a Pebble database. docs/storage-format.md describes the layout.
 //
 // A Store has one Writer at a time and any number of concurrent readers. A reader may pass only a
 // revision for which Commit has returned for all writes to the keys that it reads. The stored bytes
@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/objectindex"
 )
 
 const defaultBlockKeyCount = 4096
@@ -55,6 +56,7 @@ type Store struct {
 	edges     atomic.Pointer[edgeCounts]
 
 	// The remaining fields belong to the current Writer.
+	indexes *objectindex.Writer
 	state   state
 	blocks  blockDirectory
 	segment segment
@@ -107,10 +109,18 @@ func (s *Store) loadMetadata() (err error) {
 	if s.state, err = v.readState(); err != nil {
 		return err
 	}
+	if s.indexes, err = objectindex.OpenWriter(&v); err != nil {
+		return err
+	}
 	if err := s.loadBlocks(&v); err != nil {
 		return err
 	}
 	return s.loadSegment(&v)
+}
+
+// getLastRevision returns a revision at or above that of every stored version. It belongs to the current Writer.
+func (s *Store) getLastRevision() domain.Revision {
+	return max(s.state.lastImported, s.segment.lastRevision)
 }
 
 // GetCompactRevision returns the revision below which no key is readable. It does no I/O.

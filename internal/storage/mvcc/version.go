@@ -99,7 +99,7 @@ func (i *versionIterator) getPrefix() []byte {
 func (i *versionIterator) getUserKey() string { return decodePrefix(i.getPrefix()) }
 
 // decodePrefix returns the name that appendPrefix encoded.
-func decodePrefix(prefix []byte) string { return decodeEscaped(prefix[1:max(1, len(prefix)-1)]) }
+func decodePrefix(prefix []byte) string { return engine.DecodeEscaped(prefix[1:max(1, len(prefix)-1)]) }
 
 // getValueSize returns the size of the value without reading it.
 func (i *versionIterator) getValueSize() int {

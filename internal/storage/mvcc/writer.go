@@ -90,6 +90,7 @@ func (s *Store) NewWriter(batch *engine.Batch) *Writer {
 	w := &Writer{storeChange: storeChange{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}}}
 	w.changeLog, w.marks = changeLogWriter{storeChange: &w.storeChange}, markWriter{storeChange: &w.storeChange}
 	w.deadlines = deadlineWriter{storeChange: &w.storeChange, lowestBucket: math.MaxUint64}
+	s.indexes.BeginBatch(batch, &w.view)
 	if s.isUncommitted {
 		w.err = errUncommitted
 	}
@@ -230,6 +231,7 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 	version.HasKeyChecksum = w.AddsKeyChecksums
 	w.setVersionRecord(version)
 	w.countChange(&version.KeyValue, previous)
+	_ = w.setError(w.store.indexes.RecordChange(&version.KeyValue, &previous.KeyValue))
 	index, isPending := w.latest[version.Key]
 	if !isPending {
 		index = -1
@@ -252,6 +254,7 @@ func (w *Writer) Commit() error {
 	s := w.store
 	if w.err == nil && w.hasChanges {
 		w.changeLog.closeRecord()
+		s.indexes.FinishBatch()
 		_ = w.setError(w.writeBlocks())
 		if w.isStateDirty {
 			s.state.isStored = true
@@ -270,6 +273,7 @@ func (w *Writer) Commit() error {
 	}
 	w.updateCache()
 	s.publishBlocks()
+	s.indexes.PublishState()
 	if w.isImport || w.clearedSpan != nil {
 		s.edges.Store(&edgeCounts{})
 	}

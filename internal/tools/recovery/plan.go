@@ -241,7 +241,7 @@ func (p *planner) initializeState(reports []Report, base domain.Revision) {
 	*s = cluster.State{
 		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID, p.options.Time),
 		Version:   previous.Version, FormatVersion: p.selectFormatVersion(reports), KeyPrefix: p.options.KeyPrefix,
-		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
+		Settings: previous.Settings, Rules: previous.Rules, Indexes: previous.Indexes, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs), Leases: cluster.Leases{IsTracked: true, Counts: previous.Leases.Counts},
 	}

@@ -1,0 +1,11 @@
+package objectindex
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) {
+	wiretest.CheckFormats(t, wiretest.Samples{"State": wiretest.NewZero[State], "BackfillStep": wiretest.NewZero[BackfillStep]})
+}
