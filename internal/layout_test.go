@@ -28,8 +28,8 @@ var allowedImports = map[string][]string{
 	"server":      {"base", "net", "sequencer", "storage", "witness", "raftgroup", "gateway", "replica", "coordinator"},
 	"tools":       {"base", "storage", "witness", "raftgroup", "gateway/ingest", "replica", "coordinator", "server"},
 	"simulation":  {"base", "net", "sequencer", "storage", "witness", "raftgroup", "gateway", "replica", "coordinator", "server", "tools", "bench/checker"},
-	// The history checker shares no code with the system that it checks.
-	"bench": {},
+	// The history checker shares no code with the system that it checks. Its client shares only system calls.
+	"bench": {"net/poller"},
 }
 
 func getDirectory(packagePath string) string {

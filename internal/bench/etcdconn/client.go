@@ -5,8 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
-	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -31,29 +32,31 @@ type Options struct {
 	// pinged, and KeepaliveTimeout the further silence after which it is closed. The
 	// defaults are kube-apiserver's: 30 and 10 seconds.
 	KeepaliveInterval, KeepaliveTimeout time.Duration
-	// ReadBufferSize is the size of each connection's read buffer. The default is 32 KiB.
-	ReadBufferSize int
+	// OnPass, if not nil, is called concurrently after a worker has read or written socketCount sockets, none
+	// of which had waited for it longer than lag.
+	OnPass func(lag time.Duration, socketCount int)
 }
 
-// Pool owns a set of clients and the goroutine that enforces their timeouts.
+// Pool owns a set of clients, the workers that serve their sockets, and the goroutine that enforces their timeouts.
 type Pool struct {
-	options   Options
-	scheme    string
-	ctx       context.Context
-	cancel    context.CancelFunc
-	group     sync.WaitGroup
-	lastError atomic.Pointer[error]
+	options            Options
+	scheme             string
+	ctx                context.Context
+	cancel             context.CancelFunc
+	lastError          atomic.Pointer[error]
+	workers            []*worker
+	workerGroup, group sync.WaitGroup
 
 	mutex       sync.Mutex
 	clients     []*Client
 	connections map[*connection]struct{}
+	dialCount   int
 }
 
 // NewPool returns an empty pool. The caller must close it.
-func NewPool(options Options) *Pool {
+func NewPool(options Options) (*Pool, error) {
 	options.KeepaliveInterval = cmp.Or(options.KeepaliveInterval, 30*time.Second)
 	options.KeepaliveTimeout = cmp.Or(options.KeepaliveTimeout, 10*time.Second)
-	options.ReadBufferSize = cmp.Or(options.ReadBufferSize, 32<<10)
 	pool := &Pool{options: options, scheme: "http", connections: map[*connection]struct{}{}}
 	if options.TLS != nil {
 		pool.scheme = "https"
@@ -62,13 +65,26 @@ func NewPool(options Options) *Pool {
 	}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.group.Go(pool.runTimeoutChecks)
-	return pool
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		worker, err := newWorker(pool)
+		if err != nil {
+			pool.Close()
+			return nil, fmt.Errorf("create a poller: %w", err)
+		}
+		pool.workers = append(pool.workers, worker)
+		pool.workerGroup.Go(worker.run)
+	}
+	return pool, nil
 }
 
 // Close ends every call and connection, and waits for the pool's goroutines.
 func (p *Pool) Close() {
 	p.cancel()
 	p.group.Wait()
+	for _, worker := range p.workers {
+		worker.stop()
+	}
+	p.workerGroup.Wait()
 	for _, client := range p.clients {
 		client.dispatchWaiting()
 	}
@@ -144,14 +160,18 @@ func (p *Pool) NewClient(endpoints []string) *Client {
 
 func (c *Client) maintainConnection(index int, address string) {
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
-		if socket, err := c.pool.dial(address); err != nil {
+		if socket, plaintext, err := dial(c.pool.ctx, address, c.pool.options.TLS); err != nil {
 			c.pool.recordError(err)
 		} else {
-			connection := newConnection(c, socket, address)
+			connection := newConnection(c, socket, plaintext, address)
+			c.pool.addConnection(connection)
 			c.connections[index].Store(connection)
-			c.pool.group.Go(connection.runWriter)
-			c.pool.group.Go(func() { c.pool.serveConnection(connection) })
-			<-connection.retired
+			connection.mutex.Lock()
+			connection.unlockAndFlush()
+			select {
+			case <-connection.retired:
+			case <-c.pool.ctx.Done():
+			}
 			if connection.frameCount.Load() > 0 {
 				delay = minReconnectDelay
 			}
@@ -162,24 +182,17 @@ func (c *Client) maintainConnection(index int, address string) {
 	}
 }
 
-func (p *Pool) dial(address string) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	if p.options.TLS != nil {
-		return (&tls.Dialer{NetDialer: dialer, Config: p.options.TLS}).DialContext(p.ctx, "tcp", address)
-	}
-	return dialer.DialContext(p.ctx, "tcp", address)
+func (p *Pool) addConnection(connection *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dialCount++
+	connection.worker, p.connections[connection] = p.workers[p.dialCount%len(p.workers)], struct{}{}
 }
 
-func (p *Pool) serveConnection(connection *connection) {
+func (p *Pool) removeConnection(connection *connection) {
 	p.mutex.Lock()
-	p.connections[connection] = struct{}{}
-	p.mutex.Unlock()
-	stop := context.AfterFunc(p.ctx, func() { _ = connection.socket.Close() })
-	connection.runReader()
-	stop()
-	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	delete(p.connections, connection)
-	p.mutex.Unlock()
 }
 
 // Start begins a call. It never blocks on the network or runs a callback itself.

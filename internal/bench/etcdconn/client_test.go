@@ -54,7 +54,8 @@ func startEchoServer(t *testing.T, address string, options ...grpc.ServerOption)
 }
 
 func connectClient(t *testing.T, options Options, endpoints ...string) *Client {
-	pool := NewPool(options)
+	pool, err := NewPool(options)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	client := pool.NewClient(endpoints)
 	require.Eventually(t, func() bool {

@@ -2,6 +2,7 @@ package etcdconn
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -75,5 +76,38 @@ func FuzzConsumeData(f *testing.F) {
 			data = data[size:]
 		}
 		assert.Equal(t, []string{string(first), string(second)}, messages)
+	})
+}
+
+func FuzzConsumeFields(f *testing.F) {
+	f.Add([]byte("first"), bytes.Repeat([]byte("second"), 40), uint8(0), true)
+	f.Add([]byte("first"), []byte{}, uint8(6), false)
+	f.Fuzz(func(t *testing.T, first, second []byte, frameSize uint8, isStream bool) {
+		response := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: first}, {Key: second}}, Count: 2}
+		method, messages, expected := MethodRange, []proto.Message{response}, []string{string(first), string(second)}
+		if chunk := (&pb.RangeStreamResponse{RangeResponse: response}); isStream {
+			method, messages, expected = MethodRangeStream, []proto.Message{chunk, &pb.RangeStreamResponse{}, chunk}, append(expected, expected...)
+		}
+		var data []byte
+		for _, message := range messages {
+			encoded, err := proto.Marshal(message)
+			require.NoError(t, err)
+			data = appendMessage(data, encoded)
+		}
+		var keys []string
+		var merged RangeResponse
+		call := Call{Method: method, OnDone: func(_ []byte, err error) { assert.NoError(t, err) }, OnFields: func(fields []byte) {
+			assert.NoError(t, merged.Merge(fields, func(pair KeyValue) { keys = append(keys, string(pair.Key)) }))
+		}}
+		stream := &Stream{call: call}
+		for frame := range slices.Chunk(data, int(frameSize)+1) {
+			stream.consumeFields(frame)
+		}
+		assert.Equal(t, expected, keys)
+		assert.EqualValues(t, 2, merged.Count)
+		assert.Equal(t, !isStream, stream.finished)
+
+		call.OnDone, call.OnFields = func([]byte, error) {}, func([]byte) {}
+		assert.NotPanics(t, func() { (&Stream{call: call}).consumeFields(second) })
 	})
 }

@@ -2,9 +2,8 @@ package etcdconn
 
 import (
 	"bytes"
-	"errors"
+	"io"
 	"math"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,26 +21,45 @@ const (
 	lastStreamID  = math.MaxInt32 - 2
 )
 
+type socketState uint8
+
+const (
+	socketNew socketState = iota
+	socketReading
+	// socketBlocked is socketReading with output that the kernel has not accepted.
+	socketBlocked
+	socketReleased
+)
+
 // connection is one HTTP/2 connection. Callers append frames to output under mutex, and
-// a writer goroutine flushes whatever has accumulated with one system call.
+// its worker flushes whatever has accumulated with one system call.
 type connection struct {
 	client    *Client
-	socket    net.Conn
+	worker    *worker
 	authority string
 	// usable is true from the server's SETTINGS frame until GOAWAY or failure.
 	usable atomic.Bool
 	// retired is closed when the connection stops accepting streams.
 	retired    chan struct{}
 	retireOnce sync.Once
-	flush      chan struct{}
 	frameCount atomic.Uint64
 
-	mutex          sync.Mutex
-	closed         bool
-	output         frameBuffer
-	framer         *http2.Framer
-	headerBlock    bytes.Buffer
-	encoder        *hpack.Encoder
+	// Owned by the worker's goroutine.
+	socket      *socket
+	plaintext   io.ReadWriter
+	socketState socketState
+	reader      frameReader
+	outputBatch []byte
+
+	mutex       sync.Mutex
+	closed      bool
+	isScheduled bool
+	output      frameBuffer
+	framer      *http2.Framer
+	headerBlock bytes.Buffer
+	encoder     *hpack.Encoder
+	// headerBlocks holds, by method, the blocks that consist only of indexes into the encoder's current table.
+	headerBlocks   []cachedHeaderBlock
 	scratch        []byte
 	streams        map[uint32]*Stream
 	queued         []*Stream // waiting for the server's stream limit
@@ -55,6 +73,11 @@ type connection struct {
 	pingSent       bool
 }
 
+type cachedHeaderBlock struct {
+	method string
+	block  []byte
+}
+
 type frameBuffer struct{ data []byte }
 
 func (b *frameBuffer) Write(data []byte) (int, error) {
@@ -62,10 +85,10 @@ func (b *frameBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func newConnection(client *Client, socket net.Conn, authority string) *connection {
+func newConnection(client *Client, socket *socket, plaintext io.ReadWriter, authority string) *connection {
 	c := &connection{
-		client: client, socket: socket, authority: authority,
-		retired: make(chan struct{}), flush: make(chan struct{}, 1),
+		client: client, socket: socket, plaintext: plaintext, authority: authority,
+		retired: make(chan struct{}),
 		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreams: math.MaxUint32,
 		sendWindow: initialWindow, streamWindow: initialWindow, idleSince: time.Now(),
 	}
@@ -75,38 +98,39 @@ func newConnection(client *Client, socket net.Conn, authority string) *connectio
 	c.output.data = append(c.output.data, http2.ClientPreface...)
 	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow})
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
-	c.flush <- struct{}{}
+	c.reader.initialize(c)
 	return c
 }
 
-// unlockAndFlush releases mutex and wakes the writer if frames are pending.
+// unlockAndFlush releases mutex and schedules the connection if frames are pending.
 func (c *connection) unlockAndFlush() { c.unlockAndFlushIfGrown(0) }
 
-// unlockAndFlushIfGrown wakes the writer only if output is longer than pendingSize.
+// unlockAndFlushIfGrown schedules the connection only if output is longer than pendingSize.
 func (c *connection) unlockAndFlushIfGrown(pendingSize int) {
 	if !c.closed && len(c.output.data) > pendingSize {
-		select {
-		case c.flush <- struct{}{}:
-		default:
-		}
+		c.scheduleLocked()
 	}
 	c.mutex.Unlock()
 }
 
-func (c *connection) runWriter() {
-	var batch []byte
-	for range c.flush {
-		c.mutex.Lock()
-		batch, c.output.data = c.output.data, batch[:0]
-		c.mutex.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
-		if _, err := c.socket.Write(batch); err != nil {
-			c.fail(formatCause(err))
-			return
-		}
+func (c *connection) scheduleLocked() {
+	if !c.isScheduled {
+		c.isScheduled = true
+		c.worker.scheduleConnection(c)
 	}
+}
+
+// sendOutput passes the pending frames to the socket. It reports false if the connection was closed before.
+func (c *connection) sendOutput() bool {
+	c.mutex.Lock()
+	c.outputBatch, c.output.data, c.isScheduled = c.output.data, c.outputBatch[:0], false
+	isOpen := !c.closed
+	c.mutex.Unlock()
+	if isOpen {
+		_, err := c.plaintext.Write(c.outputBatch)
+		c.failOnError(err)
+	}
+	return isOpen
 }
 
 // startStream reports false if the connection accepts no more streams.
@@ -133,24 +157,35 @@ func (c *connection) openLocked(stream *Stream) {
 	if c.nextStreamID += 2; c.nextStreamID >= lastStreamID {
 		c.retire()
 	}
-	c.headerBlock.Reset()
-	c.encodeHeader(":method", "POST")
-	c.encodeHeader(":scheme", c.client.pool.scheme)
-	c.encodeHeader(":path", stream.call.Method)
-	c.encodeHeader(":authority", c.authority)
-	c.encodeHeader("content-type", "application/grpc")
-	c.encodeHeader("te", "trailers")
-	if stream.call.Method == MethodWatch {
-		c.encodeHeader("hasleader", "true")
-	}
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: stream.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true,
+		StreamID: stream.id, BlockFragment: c.encodeHeadersLocked(stream.call.Method), EndHeaders: true,
 	})
 	c.writeMessageLocked(stream, stream.call.Request)
 }
 
-func (c *connection) encodeHeader(name, value string) {
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
+func (c *connection) encodeHeadersLocked(method string) []byte {
+	for _, cached := range c.headerBlocks {
+		if cached.method == method {
+			return cached.block
+		}
+	}
+	fields := [][2]string{
+		{":method", "POST"}, {":scheme", c.client.pool.scheme}, {":path", method}, {":authority", c.authority},
+		{"content-type", "application/grpc"}, {"te", "trailers"},
+	}
+	if method == MethodWatch {
+		fields = append(fields, [2]string{"hasleader", "true"})
+	}
+	c.headerBlock.Reset()
+	for _, field := range fields {
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	if block := c.headerBlock.Bytes(); len(block) == len(fields) {
+		c.headerBlocks = append(c.headerBlocks, cachedHeaderBlock{method, bytes.Clone(block)})
+	} else {
+		c.headerBlocks = nil // A literal field has shifted the indexes.
+	}
+	return c.headerBlock.Bytes()
 }
 
 func (c *connection) sendMessage(stream *Stream, message []byte) {
@@ -272,23 +307,20 @@ func (c *connection) fail(reason string) {
 		return
 	}
 	c.closed = true
-	close(c.flush)
+	c.scheduleLocked()
 	streams := c.streams
 	c.streams = nil
 	c.mutex.Unlock()
-	_ = c.socket.Close()
 	for _, stream := range streams {
 		stream.finish(nil, &Error{Code: codes.Unavailable, Message: "connection lost: " + reason})
 	}
 }
 
-// formatCause omits a socket error's addresses, so that equal causes have equal messages.
-func formatCause(err error) string {
-	var socketError *net.OpError
-	if errors.As(err, &socketError) {
-		return socketError.Err.Error()
+func (c *connection) failOnError(err error) {
+	if err != nil {
+		c.client.pool.recordError(err)
+		c.fail(err.Error())
 	}
-	return err.Error()
 }
 
 // checkTimeouts enforces call deadlines and the keepalive, and closes a retired

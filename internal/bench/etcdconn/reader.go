@@ -1,7 +1,10 @@
 package etcdconn
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
 	"net/url"
 	"strconv"
 
@@ -10,9 +13,16 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
-// frameReader is the state of a connection's reader goroutine.
+const frameHeaderSize = 9
+
+// frameReader is the state of a connection's input.
 type frameReader struct {
 	*connection
+	// partialFrame is the input that follows the last complete frame.
+	partialFrame []byte
+	// parser reads the current frame from parserInput.
+	parser         *http2.Framer
+	parserInput    bytes.Reader
 	decoder        *hpack.Decoder
 	unacknowledged uint32
 	sawSettings    bool
@@ -21,31 +31,66 @@ type frameReader struct {
 	status     Error
 }
 
-// runReader processes frames until the connection fails.
-func (c *connection) runReader() {
-	framer := http2.NewFramer(nil, bufio.NewReaderSize(c.socket, c.client.pool.options.ReadBufferSize))
-	framer.SetReuseFrames()
-	framer.SetMaxReadFrameSize(maxFrameSize)
-	reader := &frameReader{connection: c}
-	reader.decoder = hpack.NewDecoder(4096, reader.handleHeaderField)
-	for {
-		frame, err := framer.ReadFrame()
+func (r *frameReader) initialize(c *connection) {
+	r.connection, r.parser, r.decoder = c, http2.NewFramer(nil, &r.parserInput), hpack.NewDecoder(4096, r.handleHeaderField)
+}
+
+// receiveFrames serves a ready socket. It handles about as much input as fits in buffer.
+func (c *connection) receiveFrames(buffer []byte) {
+	r, err := &c.reader, c.socket.flushUnsent()
+	if c.socketState == socketBlocked && len(c.socket.unsent) == 0 {
+		c.worker.scheduleConnection(c)
+	}
+	c.socket.readBudget = len(buffer) - len(r.partialFrame)
+	for err == nil {
+		start := copy(buffer, r.partialFrame)
+		size, readErr := c.plaintext.Read(buffer[start:])
+		err = cmp.Or(r.handleFrames(buffer[:start+size]), readErr)
+	}
+	if !isEndOfInput(err) {
+		c.failOnError(err)
+	}
+}
+
+func (r *frameReader) handleFrames(data []byte) error {
+	for len(data) >= frameHeaderSize {
+		length := binary.BigEndian.Uint32(data) >> 8
+		if length > maxFrameSize {
+			return http2.ErrFrameTooLarge
+		}
+		if len(data) < frameHeaderSize+int(length) {
+			break
+		}
+		encoded := data[:frameHeaderSize+length]
+		data = data[len(encoded):]
+		r.frameCount.Add(1)
+		// The parser would copy the payload, so it gets only the DATA frames that have flags.
+		if http2.FrameType(encoded[3]) == http2.FrameData && encoded[4] == 0 {
+			r.handleData(binary.BigEndian.Uint32(encoded[5:])&math.MaxInt32, length, encoded[frameHeaderSize:])
+			continue
+		}
+		r.parserInput.Reset(encoded)
+		frame, err := r.parser.ReadFrame()
 		if err == nil {
-			c.frameCount.Add(1)
-			err = reader.handleFrame(frame)
+			err = r.handleFrame(frame)
 		}
 		if err != nil {
-			c.client.pool.recordError(err)
-			c.fail(formatCause(err))
-			return
+			return err
 		}
 	}
+	r.partialFrame = append(r.partialFrame[:0], data...)
+	return nil
 }
 
 func (r *frameReader) handleFrame(frame http2.Frame) error {
 	switch frame := frame.(type) {
 	case *http2.DataFrame:
-		r.handleData(frame)
+		r.handleData(frame.StreamID, frame.Length, frame.Data())
+		if frame.StreamEnded() {
+			if stream := r.removeStream(frame.StreamID); stream != nil {
+				stream.finish(nil, &Error{Code: codes.Internal, Message: "stream ended without trailers"})
+			}
+		}
 	case *http2.HeadersFrame:
 		r.endsStream, r.status = frame.StreamEnded(), Error{Code: codes.Unknown}
 		return r.decodeHeaders(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
@@ -84,21 +129,22 @@ func (r *frameReader) handleFrame(frame http2.Frame) error {
 	return nil
 }
 
-func (r *frameReader) handleData(frame *http2.DataFrame) {
+// handleData handles a DATA frame whose length, with padding, is frameLength.
+func (r *frameReader) handleData(streamID, frameLength uint32, payload []byte) {
 	r.mutex.Lock()
 	pendingSize := len(r.output.data)
-	stream := r.streams[frame.StreamID]
-	r.acknowledgeLocked(0, &r.unacknowledged, frame.Length)
+	stream := r.streams[streamID]
+	r.acknowledgeLocked(0, &r.unacknowledged, frameLength)
 	if stream != nil {
-		r.acknowledgeLocked(stream.id, &stream.unacknowledged, frame.Length)
+		r.acknowledgeLocked(stream.id, &stream.unacknowledged, frameLength)
 	}
 	r.unlockAndFlushIfGrown(pendingSize)
-	if stream == nil {
-		return
-	}
-	stream.consumeData(frame.Data())
-	if frame.StreamEnded() && r.removeStream(frame.StreamID) != nil {
-		stream.finish(nil, &Error{Code: codes.Internal, Message: "stream ended without trailers"})
+	switch {
+	case stream == nil:
+	case stream.call.OnFields != nil:
+		stream.consumeFields(payload)
+	default:
+		stream.consumeData(payload)
 	}
 }
 
@@ -136,7 +182,9 @@ func (r *frameReader) decodeHeaders(streamID uint32, fragment []byte, isLast boo
 	case r.status.Code != codes.OK:
 		status := r.status
 		stream.finish(nil, &status)
-	case stream.call.OnMessage == nil:
+	case stream.unreadSize > 0:
+		stream.finish(nil, &Error{Code: codes.Internal, Message: "the call ended within a response"})
+	case stream.call.OnMessage == nil && stream.call.Method != MethodRangeStream:
 		stream.finish(nil, errMissingResponse) // no effect after a response
 	default:
 		stream.finish(nil, nil)
@@ -162,6 +210,7 @@ func (r *frameReader) handleSettings(frame *http2.SettingsFrame) error {
 			r.maxStreams = setting.Val
 		case http2.SettingHeaderTableSize:
 			r.encoder.SetMaxDynamicTableSizeLimit(setting.Val)
+			r.headerBlocks = nil
 		}
 		return setting.Valid()
 	})

@@ -140,15 +140,6 @@ func (r *RangeResponse) Merge(message []byte, visit func(KeyValue)) error {
 	return s.getError()
 }
 
-// MergeChunk is Merge for a RangeStreamResponse.
-func (r *RangeResponse) MergeChunk(message []byte, visit func(KeyValue)) error {
-	chunk := findField(fieldScanner{data: message, failed: new(bool)}, 1)
-	if err := chunk.getError(); err != nil {
-		return err
-	}
-	return r.Merge(chunk.bytes, visit)
-}
-
 // DecodeGet decodes the response to a Range of one key.
 func DecodeGet(message []byte) (KeyResponse, error) {
 	var header RangeResponse

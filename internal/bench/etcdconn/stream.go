@@ -1,6 +1,6 @@
 // Package etcdconn is a minimal etcd v3 gRPC client for load generation. It
-// speaks HTTP/2 directly, delivers responses through callbacks on the
-// connection's reader goroutine, and decodes messages without copying them.
+// speaks HTTP/2 directly, delivers responses through callbacks on a few
+// worker goroutines that poll the sockets, and decodes messages without copying them.
 //
 // All exported methods are safe for concurrent use. The callbacks of one stream
 // never run concurrently, and must not block.
@@ -59,6 +59,9 @@ type Call struct {
 	// OnMessage receives each message of a streaming call and is nil for a unary call.
 	// The slice is valid only until the callback returns.
 	OnMessage func(message []byte)
+	// OnFields, for a Range or a RangeStream, receives each RangeResponse in runs of complete fields as they
+	// arrive, instead of OnMessage and OnDone. The slice is valid only until the callback returns.
+	OnFields func(fields []byte)
 	// OnDone runs exactly once. A successful unary call passes its response, which is
 	// valid only until the callback returns.
 	OnDone func(response []byte, err error)
@@ -82,8 +85,10 @@ type Stream struct {
 	sendWindow int64
 	unsent     []byte
 
-	// Owned by the connection's reader goroutine.
-	partial        []byte
+	// Owned by the connection's worker.
+	partial []byte
+	// unreadSize is the number of bytes of the current response that OnFields has not received.
+	unreadSize     int
 	unacknowledged uint32
 }
 
@@ -147,10 +152,14 @@ func (s *Stream) deliverMessage(message []byte) {
 		s.finish(message, nil)
 		return
 	}
+	s.runCallback(s.call.OnMessage, message)
+}
+
+func (s *Stream) runCallback(callback func([]byte), data []byte) {
 	s.callbackMutex.Lock()
 	defer s.callbackMutex.Unlock()
 	if !s.finished {
-		s.call.OnMessage(message)
+		callback(data)
 	}
 }
 

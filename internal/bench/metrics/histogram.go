@@ -42,9 +42,12 @@ func getBucketBounds(index int) (lowest, highest int64) {
 }
 
 // Record adds one duration.
-func (h *Histogram) Record(duration time.Duration) {
+func (h *Histogram) Record(duration time.Duration) { h.RecordCount(duration, 1) }
+
+// RecordCount adds count equal durations.
+func (h *Histogram) RecordCount(duration time.Duration, count int) {
 	value := max(0, int64(duration))
-	h.buckets[getBucketIndex(value)].Add(1)
+	h.buckets[getBucketIndex(value)].Add(int64(count))
 	StoreMax(&h.maximum, value)
 }
 

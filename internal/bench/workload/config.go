@@ -77,6 +77,8 @@ type Config struct {
 	// PageSize is the limit of each page. RangeStream replaces paging with one stream.
 	PageSize    int
 	RangeStream bool
+	// StreamsRelists is RangeStream for the relists of watches alone.
+	StreamsRelists bool
 	// CountInterval is the mean time between an API server's counts of a type; 0 disables them.
 	CountInterval time.Duration
 	// RaceFraction is the share of writes that are sent twice from one revision.
@@ -112,6 +114,8 @@ type Config struct {
 	RestartAt, RestartDowntime time.Duration
 	// At StormAt after the start of the load, every watch relists. 0 disables this.
 	StormAt time.Duration
+	// EndsAfterStorm ends the load before Duration, once every watch is current after the storm.
+	EndsAfterStorm bool
 	// StormAwaitsExpiry makes the store cause that storm: the watches are disconnected until StormAt, and
 	// the load starts when the store has compacted a change in the range of each. Duration limits that wait.
 	StormAwaitsExpiry bool

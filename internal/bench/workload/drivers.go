@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sys/unix"
 
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
@@ -111,9 +110,7 @@ func (r *runner) runScheduler(ctx context.Context, random *rand.Rand, rate float
 		intended += time.Duration(min(random.ExpFloat64()/rate, 1e6) * 1e9)
 		now := r.getTime()
 		for ; now < intended && ctx.Err() == nil; now = r.getTime() {
-			// select(2) wakes within about 50 microseconds; a Go timer can take a millisecond.
-			timeout := unix.NsecToTimeval(int64(min(max(intended-now, minSleep), maxSleep)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout)
+			etcdconn.SleepPrecisely(min(max(intended-now, minSleep), maxSleep))
 		}
 		if ctx.Err() != nil {
 			return

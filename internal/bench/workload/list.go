@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +24,8 @@ func (r *runner) fetchPage(ctx context.Context, store *store, bounds keyRange, r
 	if request.Revision == 0 {
 		page.Floor = store.cluster.floor.Load()
 	}
+	// Growing the slice would stall the other connections of a worker.
+	page.Objects = make([]checker.Object, 0, min(int64(bounds.CountSlots()), cmp.Or(request.Limit, math.MaxInt64)))
 	var invalid error
 	visit := func(pair etcdconn.KeyValue) {
 		object, isValid := r.collector.ValidateObject(bounds.Span, &pair, request.KeysOnly)
@@ -31,19 +35,14 @@ func (r *runner) fetchPage(ctx context.Context, store *store, bounds keyRange, r
 	}
 	done, sendTime := make(chan error, 1), r.getTime()
 	call := etcdconn.Call{Method: etcdconn.MethodRange, Request: request.Append(nil), Deadline: time.Now().Add(r.config.ListTimeout),
-		OnDone: func(message []byte, err error) {
-			if err == nil {
-				err = r.checkDecoding(store, page.Response.Merge(message, visit))
-			}
-			done <- err
-		}}
-	if isStream {
-		call.Method = etcdconn.MethodRangeStream
-		call.OnMessage = func(message []byte) {
-			if err := r.checkDecoding(store, page.Response.MergeChunk(message, visit)); err != nil {
+		OnFields: func(fields []byte) {
+			if err := r.checkDecoding(store, page.Response.Merge(fields, visit)); err != nil {
 				invalid = err
 			}
-		}
+		},
+		OnDone: func(_ []byte, err error) { done <- err }}
+	if isStream {
+		call.Method = etcdconn.MethodRangeStream
 	}
 	defer context.AfterFunc(ctx, store.client.Start(call).Cancel)()
 	if err := errors.Join(<-done, invalid); err != nil {
@@ -107,7 +106,7 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 	if kind == operationFullList && r.config.FullListPageSize > 0 {
 		request.Limit = int64(r.config.FullListPageSize)
 	}
-	isStream := r.config.RangeStream && bounds.end != nil
+	isStream := (r.config.RangeStream || (r.config.StreamsRelists && kind == operationRelist)) && bounds.end != nil
 	if isStream {
 		request.Limit = 0
 	}

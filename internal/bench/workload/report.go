@@ -50,6 +50,8 @@ type Report struct {
 	ServerCoresByPID map[int]float64 `json:"server_cores_by_pid,omitempty"`
 	// SchedulingLag is the delay from the intended to the actual start of open-loop requests.
 	SchedulingLag metrics.Latency `json:"scheduling_lag"`
+	// SocketLag bounds the further time that a request waited for its write, or a response for its read.
+	SocketLag metrics.Latency `json:"socket_lag"`
 
 	Check        *checker.Result `json:"check"`
 	CheckSeconds float64         `json:"check_seconds"`
@@ -136,6 +138,7 @@ func (s *statistics) fillReport(report *Report) {
 	}
 	report.SLOMisses = append(report.SLOMisses, report.Incomplete...)
 	report.SLOMet, report.SchedulingLag = len(report.SLOMisses) == 0, s.schedulingLag.Summarize()
+	report.SocketLag = s.socketLag.Summarize()
 	report.ConflictCount, report.UnknownWriteCount, report.ReadRetryCount = s.conflictCount.Load(), s.unknownCount.Load(), s.retryCount.Load()
 	report.Watches = WatchReport{
 		Count: report.Watches.Count, DeliveryRate: getRate(s.deliveryCount.Load()), StreamErrorCount: s.streamErrorCount.Load(),

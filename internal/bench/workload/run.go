@@ -37,6 +37,8 @@ type runner struct {
 	// dependentReadCount is the number of dependent reads that have not yet replaced an arrival.
 	dependentReadCount atomic.Int64
 
+	// stopLoad ends the drivers and the measured window.
+	stopLoad         context.CancelFunc
 	drivers, relists sync.WaitGroup
 	watchSet         watchSet
 	fullLists        []ListResult
@@ -188,7 +190,7 @@ func (r *runner) applyLoad(ctx context.Context) {
 	config := &r.config
 	r.report.ConnectionCount, _ = r.pool.CountConnections()
 	r.logf("starting the load on %d objects over %d connections", r.report.ObjectCount, r.report.ConnectionCount)
-	ctx, stop := context.WithCancel(ctx)
+	ctx, r.stopLoad = context.WithCancel(ctx)
 	r.report.StartTime = time.Now()
 	r.statistics.startWindow(config, r.getTime())
 	r.isLoading.Store(true)
@@ -197,6 +199,7 @@ func (r *runner) applyLoad(ctx context.Context) {
 		config.OnStart()
 	}
 	etcdconn.WaitForDelay(ctx, config.Warmup)
+	r.socketLag.Store(&r.statistics.socketLag)
 	cpu := newCPUMeter(config.ServerPIDs)
 	end := time.Duration(r.statistics.windowEnd.Load())
 	for lastLog := r.getTime(); r.getTime() < end && etcdconn.WaitForDelay(ctx, min(time.Second, end-r.getTime())); {
@@ -206,8 +209,9 @@ func (r *runner) applyLoad(ctx context.Context) {
 			r.logf("%.0f s left, %d requests in flight", (end - lastLog).Seconds(), r.inFlight.Load())
 		}
 	}
-	stop()
+	r.stopLoad()
 	r.isLoading.Store(false)
+	r.socketLag.Store(nil)
 	r.statistics.windowEnd.Store(int64(min(end, r.getTime())))
 	cpu.fillReport(r.report)
 	r.drivers.Wait()

@@ -29,6 +29,9 @@ func (r *runner) startScenarios(ctx context.Context) {
 			if config.OnStormEnd != nil {
 				config.OnStormEnd()
 			}
+			if config.EndsAfterStorm {
+				r.stopLoad()
+			}
 		})
 	}
 	if config.FullListType != "" {

@@ -60,6 +60,8 @@ type session struct {
 	typeClusters []int
 	// stores is indexed by type, then by API server.
 	stores [][]*store
+	// socketLag, while it is not nil, receives the time that ready sockets wait for the generator.
+	socketLag atomic.Pointer[metrics.Histogram]
 }
 
 func newSession(ctx context.Context, config Config, eventTTL time.Duration) (*session, error) {
@@ -74,9 +76,17 @@ func newSession(ctx context.Context, config Config, eventTTL time.Duration) (*se
 	if err := errors.Join(s.selectScopes(), s.assignClusters()); err != nil {
 		return nil, err
 	}
-	s.pool = etcdconn.NewPool(etcdconn.Options{
+	s.pool, err = etcdconn.NewPool(etcdconn.Options{
 		TLS: config.TLS, KeepaliveInterval: config.KeepaliveInterval, KeepaliveTimeout: config.KeepaliveInterval / 3,
+		OnPass: func(lag time.Duration, socketCount int) {
+			if histogram := s.socketLag.Load(); histogram != nil {
+				histogram.RecordCount(lag, socketCount)
+			}
+		},
 	})
+	if err != nil {
+		return nil, err
+	}
 	s.createStores(eventTTL)
 	if err := s.waitForConnections(ctx); err != nil {
 		s.pool.Close()

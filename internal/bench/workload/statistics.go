@@ -71,7 +71,7 @@ type statistics struct {
 	onLatency   func(operation string, intendedOffset, latency time.Duration)
 	onError     func(message string)
 
-	schedulingLag, restartRecovery, stormRecovery metrics.Histogram
+	schedulingLag, socketLag, restartRecovery, stormRecovery metrics.Histogram
 
 	conflictCount, deliveryCount, unknownCount, retryCount     atomic.Int64
 	streamErrorCount, expiredCount, canceledCount, relistCount atomic.Int64

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 )
 
-// maxHealthyLagMS is the p99 scheduling lag above which the table shows a warning.
+// maxHealthyLagMS is the p99 lag above which the table shows a warning.
 const maxHealthyLagMS = 5
 
 // String formats the report, without its timeline, for a terminal.
@@ -39,8 +39,9 @@ func (r *Report) String() string {
 		addLine("full list: %d objects in %d pages, %.2f s; first page %.1f ms, last page %.1f ms",
 			list.ObjectCount, list.PageCount, list.Seconds, list.FirstPageMS, list.LastPageMS)
 	}
-	addLine("generator: %.2f cores, scheduling lag p99 %.2f ms, max %.2f ms", r.GeneratorCores, r.SchedulingLag.P99, r.SchedulingLag.Max)
-	if r.SchedulingLag.P99 > maxHealthyLagMS {
+	addLine("generator: %.2f cores, scheduling lag p99 %.2f ms, max %.2f ms; socket lag p99 %.2f ms, max %.2f ms",
+		r.GeneratorCores, r.SchedulingLag.P99, r.SchedulingLag.Max, r.SocketLag.P99, r.SocketLag.Max)
+	if max(r.SchedulingLag.P99, r.SocketLag.P99) > maxHealthyLagMS {
 		addLine("           the generator is short of CPU, and the latencies include its lag")
 	}
 	if len(r.ServerCoresByPID) > 0 {
