@@ -76,7 +76,7 @@ lint:
 	cd apiserver && CGO_ENABLED=0 golangci-lint run ./...
 	cd experiments/log-engine && golangci-lint run ./...
 	git grep -lz '^#!.*bash' -- ':!*.md' ':!*.go' | xargs -0 shellcheck
-	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
+	cd scripts && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
 	promtool check rules --lint-fatal deploy/monitoring/alerts.yaml
 	promtool test rules deploy/monitoring/alerts_test.yaml
 

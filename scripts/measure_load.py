@@ -1,0 +1,263 @@
+#!/usr/bin/env python3
+"""Runs the reference load against `kshard dev` on one machine, and prints a summary of each scenario.
+
+It starts the cluster, fills it unless the data directory exists, and runs the scenarios in order. The exit status is
+that of the first kshard-bench run that fails. docs/performance.md has the results.
+"""
+
+import argparse
+import contextlib
+import json
+import mmap
+import multiprocessing
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import datetime
+from multiprocessing.synchronize import Barrier
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+SCENARIO_FLAGS = {
+    "steady": [],
+    "storm": ["--storm-at", "10s", "--page-size", "500", "--end-after-storm"],
+    "storm-stream": ["--storm-at", "10s", "--stream-relists", "--end-after-storm"],
+    "list": ["--list-type", "pods", "--list-page-size", "5000"],
+}
+POINT_OPERATIONS = {"read": "read", "write": "write", "write_to_watcher": "watcher"}
+# The memory that the nodes, their files and the generator use for each object of the dataset.
+TOUCHED_BYTES_PER_OBJECT = 20_000
+SAMPLE_INTERVAL_SECONDS = 0.25
+CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("scenarios", nargs="+", choices=SCENARIO_FLAGS, help="scenarios to run on one cluster, in this order")
+    add("--server", default="bin/kshard", help="kshard binary")
+    add("--generator", default="bin/kshard-bench", help="kshard-bench binary")
+    add("--server-cpus", default="0-15", help="CPU list of the cluster")
+    add("--generator-cpus", default="16-31", help="CPU list of the generator")
+    add("--data-dir", type=Path, help="data directory to keep or reuse; without it, a temporary one")
+    add("--report-dir", type=Path, help="directory that receives each scenario's JSON report and log")
+    add("--objects", type=int, default=4_000_000, help="number of objects")
+    add("--pod-fraction", type=float, default=1 / 3, help="share of the objects that are pods")
+    add("--pod-shards", type=int, default=1, help="number of shards to spread the pods over before the fill")
+    add("--rate-scale", type=float, default=1, help="factor on 150,000 reads/s and 25,000 writes/s")
+    add("--duration", type=int, default=60, help="seconds of a scenario without a storm")
+    add("--storm-timeout", type=int, default=300, help="seconds after which the load of a storm ends at the latest")
+    add("--shards", type=int, default=12, help="number of shards")
+    add("--storage-nodes", type=int, default=6, help="number of storage nodes")
+    add("--gateways", type=int, default=4, help="number of gateways")
+    add("--port", type=int, default=23790, help="port of the first gateway")
+    add("--server-flags", type=shlex.split, default=[], help="further flags of `kshard dev`, as --server-flags='...'")
+    add("--run-flags", type=shlex.split, default=[], help="further flags of `kshard-bench run`")
+    add("--during", help="shell command to start with each load; it gets ENDPOINTS, DATA_DIRECTORY and SCENARIO")
+    return parser.parse_args()
+
+
+def parse_cpu_list(cpu_list: str) -> set[int]:
+    ranges = [part.split("-") for part in cpu_list.split(",")]
+    return {cpu for bounds in ranges for cpu in range(int(bounds[0]), int(bounds[-1]) + 1)}
+
+
+def touch_pages(byte_count: int, barrier: Barrier) -> None:
+    with mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE) as memory:
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        for offset in range(0, byte_count, mmap.PAGESIZE):
+            memory[offset] = 1
+        barrier.wait()
+
+
+def touch_memory(byte_count: int) -> None:
+    """Makes a virtual machine's host supply memory now, because a first access during the load stalls a CPU."""
+    byte_count = min(byte_count, os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE * 3 // 4)
+    process_count = len(os.sched_getaffinity(0))
+    arguments = (byte_count // process_count, multiprocessing.Barrier(process_count))
+    processes = [multiprocessing.Process(target=touch_pages, args=arguments) for _ in range(process_count)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+
+
+@dataclass
+class CpuSample:
+    unix_time: float
+    # The CPU seconds of the servers' CPUs ("busy"), of each role, and that the host withheld from all CPUs ("stolen").
+    seconds: dict[str, float]
+
+
+def take_cpu_sample(server_cpus: set[int], nodes: list[Report]) -> CpuSample:
+    ticks: Counter[str] = Counter()
+    for name, *fields in (line.split() for line in Path("/proc/stat").read_text().splitlines()):
+        if name.startswith("cpu") and name != "cpu":
+            user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, fields[:8])
+            ticks["stolen"] += steal
+            ticks["busy"] += user + nice + system + irq + softirq if int(name[3:]) in server_cpus else 0
+    for node in nodes:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # --during may kill a node.
+            fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+            ticks[node["roles"][0]] += int(fields[11]) + int(fields[12])
+    return CpuSample(time.time(), {name: count / CLOCK_TICKS_PER_SECOND for name, count in ticks.items()})
+
+
+def format_cores(report: Report, samples: list[CpuSample]) -> str:
+    start = datetime.fromisoformat(report["start_time"]).timestamp() + report["warmup_seconds"]
+    window = [sample for sample in samples if start <= sample.unix_time <= start + report["measured_seconds"]]
+    first, last = window[0], window[-1]
+    cores = {
+        name: (last.seconds[name] - first.seconds[name]) / (last.unix_time - first.unix_time) for name in last.seconds
+    }
+    busy = cores.pop("busy")
+    return f"cores {busy:.1f} (" + ", ".join(f"{name} {value:.1f}" for name, value in sorted(cores.items())) + ")"
+
+
+def compute_p99(counts: Counter[int]) -> int:
+    remaining = counts.total() * 0.99
+    for milliseconds in sorted(counts):
+        if (remaining := remaining - counts[milliseconds]) <= 0:
+            return milliseconds
+    return 0
+
+
+def format_operation(report: Report, operation: str) -> str:
+    counts_by_second: defaultdict[int, Counter[int]] = defaultdict(Counter)
+    for entry in report["timeline"]:
+        if entry["operation"] == operation and entry["second"] < report["warmup_seconds"] + report["measured_seconds"]:
+            counts = entry.get("latency_counts", {})
+            counts_by_second[entry["second"]].update({int(key): count for key, count in counts.items()})
+    seconds = sorted(((compute_p99(counts), second) for second, counts in counts_by_second.items()), reverse=True)
+    worst = " ".join(f"{p99}@{second}" for p99, second in seconds[:3])
+    row = report["operations"][operation]
+    return (
+        f"{POINT_OPERATIONS[operation]:7} p50 {row['p50_ms']:.1f} p99 {row['p99_ms']:.1f} max {row['max_ms']:.0f}; "
+        f"p99 of the median second {seconds[len(seconds) // 2][0]}, worst {worst}"
+    )
+
+
+def print_summary(scenario: str, report: Report, samples: list[CpuSample]) -> None:
+    operations, storm = report["operations"], report["watches"]["storm_recovery"]
+    lags = ", ".join(
+        f"{kind} {report[kind + '_lag']['p99_ms']:.2f}/{report[kind + '_lag']['max_ms']:.0f}"
+        for kind in ("scheduling", "socket")
+    )
+    print(f"{scenario}: {report['measured_seconds']:.0f} s, {format_cores(report, samples)}")
+    for operation in POINT_OPERATIONS:
+        if operation in operations:
+            print(" ", format_operation(report, operation))
+    if storm["count"]:
+        longest_relist = operations.get("relist", {}).get("max_ms", 0)
+        print(
+            f"  storm   {storm['count']} current; p50 {storm['p50_ms'] / 1e3:.1f} s, "
+            f"p99 {storm['p99_ms'] / 1e3:.1f} s, "
+            f"last {storm['max_ms'] / 1e3:.1f} s; longest relist {longest_relist / 1e3:.1f} s"
+        )
+    if lists := report.get("full_lists"):
+        durations = " ".join(f"{entry['seconds']:.1f}" for entry in lists[:8])
+        print(f"  lists   {lists[0]['objects']} objects in {lists[0]['pages']} pages: {durations} s")
+    print(
+        f"  generator {report['generator_cores']:.1f} cores, lag p99/max {lags}; "
+        f"failed {sum(row['errors'] for row in operations.values())}, "
+        f"violations {report['check']['violation_count']}, incomplete {len(report.get('incomplete', []))}",
+        flush=True,
+    )
+
+
+class Cluster:
+    """The commands that act on one `kshard dev` cluster."""
+
+    def __init__(self, options: argparse.Namespace, data_directory: Path) -> None:
+        self.options, self.data_directory = options, data_directory
+        self.endpoints = ",".join(f"127.0.0.1:{options.port + index}" for index in range(options.gateways))
+        self.generator = ["taskset", "-c", options.generator_cpus, options.generator]
+        self.dataset_flags = ["--objects", str(options.objects), "--pod-fraction", str(options.pod_fraction)]
+
+    def run_admin_command(self, *arguments: str) -> str:
+        return subprocess.check_output([self.options.server, *arguments, "--endpoints", self.endpoints], text=True)
+
+    @contextlib.contextmanager
+    def run_nodes(self) -> Iterator[None]:
+        options = self.options
+        command = ["taskset", "-c", options.server_cpus, options.server, "dev", "--data-dir", str(self.data_directory)]
+        command += ["--listen", f"127.0.0.1:{options.port}", "--shards", str(options.shards)]
+        command += ["--storage-nodes", str(options.storage_nodes), "--gateways", str(options.gateways)]
+        with subprocess.Popen(command + options.server_flags, stdout=subprocess.DEVNULL) as process:
+            try:
+                self.run_admin_command("status", "--wait-until-safe", "2m")
+                yield
+            finally:
+                process.terminate()
+
+    def split_pods(self) -> None:
+        description = subprocess.check_output([*self.generator, "describe", "pods", *self.dataset_flags], text=True)
+        sizes = [(row.split()[0], int(row.split()[1])) for row in description.splitlines()[1:]]
+        shard_size, position = sum(size for _, size in sizes) / self.options.pod_shards, 0
+        boundaries: list[str] = []
+        for namespace, size in sizes:
+            if position >= (len(boundaries) + 1) * shard_size:
+                boundaries.append(namespace)
+            position += size
+        self.run_admin_command("split", "/registry/pods", "--at", ",".join(boundaries))
+
+    def fill_store(self) -> None:
+        if self.options.pod_shards > 1:
+            self.split_pods()
+        command = [*self.generator, "load", *self.dataset_flags, "--concurrency", "2048", "--endpoints", self.endpoints]
+        subprocess.run(command, check=True, stdout=sys.stderr)
+
+    def run_scenario(self, scenario: str, report_directory: Path) -> int:
+        options = self.options
+        duration = options.storm_timeout if "--storm-at" in SCENARIO_FLAGS[scenario] else options.duration
+        command = [*self.generator, "run", *self.dataset_flags, "--endpoints", self.endpoints, "--api-servers", "20"]
+        command += ["--read-rate", str(150_000 * options.rate_scale), "--write-rate", str(25_000 * options.rate_scale)]
+        command += ["--keys-only-snapshots", "--strict-revisions", "--warmup", "0s", "--duration", f"{duration}s"]
+        command += ["--output", "json", *SCENARIO_FLAGS[scenario], *options.run_flags]
+        nodes = json.loads(self.run_admin_command("status", "--output", "json"))["nodes"]
+        report_path, log_path = report_directory / f"{scenario}.json", report_directory / f"{scenario}.log"
+        variables = {"ENDPOINTS": self.endpoints, "DATA_DIRECTORY": str(self.data_directory), "SCENARIO": scenario}
+        samples, companion = [], None
+        with report_path.open("w") as output, log_path.open("w") as log:
+            # The history stays in memory, because on the cluster's disk it would delay each fsync.
+            process = subprocess.Popen(command, stdout=output, stderr=log, env=os.environ | {"TMPDIR": "/dev/shm"})
+            while process.poll() is None:
+                samples.append(take_cpu_sample(parse_cpu_list(options.server_cpus), nodes))
+                if options.during and not companion and "starting the load" in log_path.read_text():
+                    companion = subprocess.Popen(options.during, shell=True, env=os.environ | variables)
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+        if companion:
+            companion.wait()
+        if process.returncode != 0:
+            print(log_path.read_text()[-600:], file=sys.stderr)
+        if report := report_path.read_text():
+            print_summary(scenario, json.loads(report), samples)
+        return process.returncode
+
+
+def main() -> int:
+    options = parse_arguments()
+    touch_memory(options.objects * TOUCHED_BYTES_PER_OBJECT)
+    with tempfile.TemporaryDirectory(prefix="kshard-measure-") as temporary_directory:
+        data_directory = options.data_dir or Path(temporary_directory, "data")
+        report_directory = options.report_dir or Path(temporary_directory)
+        report_directory.mkdir(parents=True, exist_ok=True)
+        needs_fill = not data_directory.exists()
+        cluster = Cluster(options, data_directory)
+        with cluster.run_nodes():
+            if needs_fill:
+                cluster.fill_store()
+            statuses = [cluster.run_scenario(scenario, report_directory) for scenario in options.scenarios]
+    return next((status for status in statuses if status != 0), 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
