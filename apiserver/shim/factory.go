@@ -2,6 +2,7 @@ package shim
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 
@@ -29,6 +30,8 @@ type Factory struct {
 
 	mutex            sync.Mutex
 	clientsByServers map[string]*clientv3.Client
+	// coreStores maps each schema.GroupResource of the core group to its *Store.
+	coreStores sync.Map
 }
 
 // NewFactory returns a factory whose stores open their connections through egressLookup, which may be nil.
@@ -75,10 +78,22 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	decorated := NewStore(ctx, upstream, Config{
-		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix,
+		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList,
 		ObjectType: ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
 	})
+	if config.GroupResource.Group == "" {
+		f.coreStores.Store(config.GroupResource, decorated)
+	}
 	return decorated, func() { cancel(); destroyUpstream() }, nil
+}
+
+// FindStore returns the store of a resource of the core group.
+func (f *Factory) FindStore(resource schema.GroupResource) (*Store, error) {
+	store, exists := f.coreStores.Load(resource)
+	if !exists {
+		return nil, fmt.Errorf("this server does not serve %s", resource)
+	}
+	return store.(*Store), nil
 }
 
 func (f *Factory) getClient(transport storagebackend.TransportConfig) (*clientv3.Client, error) {

@@ -36,24 +36,27 @@ type Config struct {
 	// KeyPrefix is the value of --etcd-prefix, and ResourcePrefix follows it in each key.
 	KeyPrefix, ResourcePrefix string
 	ObjectType                ObjectType
+	NewList                   func() runtime.Object
 }
 
-type store struct {
+// Store is the storage layer of one resource, or of one version of a custom resource. It is safe for concurrent use.
+type Store struct {
 	storage.Interface
-	config Config
+	Config Config
 	hub    *sharedwatch.Hub
 }
 
 // NewStore decorates upstream, an etcd3 store. Its watches end with ctx.
-func NewStore(ctx context.Context, upstream storage.Interface, config Config) storage.Interface {
+func NewStore(ctx context.Context, upstream storage.Interface, config Config) *Store {
 	source := struct {
 		storage.Interface
 		storeclient.Reader
 	}{upstream, storeclient.Reader{Client: config.Client}}
-	return &store{Interface: upstream, config: config, hub: sharedwatch.NewHub(ctx, source, &config.ObjectType)}
+	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, &config.ObjectType)}
 }
 
-func (s *store) Watch(ctx context.Context, key string, options storage.ListOptions) (watch.Interface, error) {
+// Watch implements storage.Interface.
+func (s *Store) Watch(ctx context.Context, key string, options storage.ListOptions) (watch.Interface, error) {
 	if options.ProgressNotify || options.RecordTimestamps { // No HTTP client can set these.
 		return s.Interface.Watch(ctx, key, options)
 	}
@@ -80,9 +83,9 @@ func (s *store) Watch(ctx context.Context, key string, options storage.ListOptio
 	}), nil
 }
 
-func (s *store) convertKey(key string, isRecursive bool) (storeclient.Range, error) {
-	key, err := storage.PrepareKey(s.config.ResourcePrefix, key, isRecursive)
-	keys := storeclient.Range{Start: strings.TrimSuffix(path.Join("/", s.config.KeyPrefix), "/") + key}
+func (s *Store) convertKey(key string, isRecursive bool) (storeclient.Range, error) {
+	key, err := storage.PrepareKey(s.Config.ResourcePrefix, key, isRecursive)
+	keys := storeclient.Range{Start: strings.TrimSuffix(path.Join("/", s.Config.KeyPrefix), "/") + key}
 	if isRecursive {
 		keys.End = clientv3.GetPrefixRangeEnd(keys.Start)
 	}
@@ -90,7 +93,7 @@ func (s *store) convertKey(key string, isRecursive bool) (storeclient.Range, err
 }
 
 // GetList repeats a list whose connection was lost. clientv3 does that for Range, but not for RangeStream.
-func (s *store) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
+func (s *Store) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
 	for attempt := 1; ; attempt++ {
 		err := s.Interface.GetList(ctx, key, options, list)
 		if !isConnectionError(err) || attempt == maxListAttempts {

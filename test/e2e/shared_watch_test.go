@@ -17,17 +17,29 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
 
-const podEncryptionConfig = `{"apiVersion": "apiserver.config.k8s.io/v1", "kind": "EncryptionConfiguration", "resources": [
-{"resources": ["pods"], "providers": [{"aesgcm": {"keys": [{"name": "test", "secret": "MDEyMzQ1Njc4OWFiY2RlZg=="}]}}]}]}`
+const encryptionConfig = `{"apiVersion": "apiserver.config.k8s.io/v1", "kind": "EncryptionConfiguration", "resources": [
+{"resources": ["pods", "secrets"], "providers": [{"aesgcm": {"keys": [{"name": "test", "secret": "MDEyMzQ1Njc4OWFiY2RlZg=="}]}}]}]}`
+
+func newEncryptionFlag(t *testing.T) string {
+	return "--encryption-provider-config=" + kube.WriteTemporaryFile(t, "encryption.json", []byte(encryptionConfig))
+}
 
 // startServerPair stores the pods of the namespaces a and b on different shards.
-func startServerPair(t *testing.T, replicaCount int, flags ...string) (cluster *harness.Cluster, stock, shared *kube.APIServer) {
+func startServerPair(t *testing.T, replicaCount int, flags ...string) (*harness.Cluster, *kube.APIServer, *kube.APIServer) {
+	return startServerPairWithPolicy(t, replicaCount, nil, flags...)
+}
+
+// startServerPairWithPolicy keeps the default policy if policyFlags is nil.
+func startServerPairWithPolicy(t *testing.T, replicaCount int, policyFlags []string, flags ...string) (cluster *harness.Cluster, stock, shared *kube.APIServer) {
 	cluster = harness.StartCluster(t, harness.ClusterOptions{
 		ShardCount: 3, GatewayCount: 3, Flags: []string{"--balancer=false", "--min-retention=0", "--replicas=" + strconv.Itoa(replicaCount)},
 	})
 	cluster.SplitPrefix(t, "pods", "b")
 	controlPlane := kube.NewControlPlane(t, cluster.Endpoints)
 	controlPlane.Version = kube.NewestVersion
+	if policyFlags != nil {
+		controlPlane.PolicyFlags = policyFlags
+	}
 	stock = controlPlane.StartAPIServer(t, flags...)
 	createNamespace(t, stock, "a")
 	createNamespace(t, stock, "b")
@@ -56,7 +68,7 @@ func requireEqualEvents(t *testing.T, stock, shared watch.Interface, lastName st
 func TestSharedWatchesEqualStockWatches(t *testing.T) {
 	t.Run("Plaintext", func(t *testing.T) { compareServers(t) })
 	t.Run("Encrypted", func(t *testing.T) {
-		compareServers(t, "--encryption-provider-config="+kube.WriteTemporaryFile(t, "encryption.json", []byte(podEncryptionConfig)))
+		compareServers(t, newEncryptionFlag(t))
 	})
 }
 

@@ -61,15 +61,13 @@ func (c *ControlPlane) StartAPIServer(t testing.TB, flags ...string) *APIServer 
 			"--tls-cert-file=" + c.certificatePath,
 			"--tls-private-key-file=" + c.privateKeyPath,
 			"--token-auth-file=" + c.tokenPath,
-			"--authorization-mode=RBAC",
 			"--service-account-issuer=https://127.0.0.1",
 			"--service-account-key-file=" + c.serviceAccountKeyPath,
 			"--service-account-signing-key-file=" + c.serviceAccountKeyPath,
 			"--service-cluster-ip-range=10.0.0.0/24",
-			"--disable-admission-plugins=ServiceAccount", // Admits pods without a controller manager.
 			"--shutdown-watch-termination-grace-period=1s",
 			"--shutdown-send-retry-after=true",
-		}, c.storeTLSFlags, flags),
+		}, c.PolicyFlags, c.storeTLSFlags, flags),
 	}
 	t.Cleanup(func() {
 		server.process.Kill()
@@ -85,6 +83,16 @@ func (s *APIServer) Start(t testing.TB, extraFlags ...string) {
 	t.Helper()
 	s.process = harness.LaunchProcess(t, s.getLogPath(), slices.Concat(s.command, extraFlags))
 	s.WaitUntilReady(t)
+}
+
+// GetPID returns the process ID of the current run.
+func (s *APIServer) GetPID() int { return s.process.GetPID() }
+
+// NewNodeClient returns a client that impersonates the kubelet of nodeName.
+func (s *APIServer) NewNodeClient(nodeName string) *kubernetes.Clientset {
+	config := rest.CopyConfig(s.Config)
+	config.Impersonate = rest.ImpersonationConfig{UserName: "system:node:" + nodeName, Groups: []string{"system:nodes"}}
+	return kubernetes.NewForConfigOrDie(config)
 }
 
 // SetStoreEndpoints replaces --etcd-servers for later runs. Repeating that flag would extend it.
@@ -143,6 +151,13 @@ func (s *APIServer) StartControllerManager(t testing.TB, flags ...string) *harne
 		return err
 	})
 	return process
+}
+
+// StartScheduler starts kube-scheduler as a client of this server.
+func (s *APIServer) StartScheduler(t testing.TB) {
+	t.Helper()
+	harness.StartProcess(t, filepath.Join(s.directory, "kube-scheduler.log"), harness.FindProgram(t, "kube-scheduler"),
+		"--kubeconfig="+s.writeKubeconfig(t, AdminUser), "--secure-port=0", "--leader-elect=false")
 }
 
 // RunKubectl runs kubectl against this server and returns its standard output.

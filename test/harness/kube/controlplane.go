@@ -58,10 +58,16 @@ func RunOnEachVersion(t *testing.T, test func(*testing.T, Version)) {
 	}
 }
 
+// NodePolicyFlags are the PolicyFlags of a cluster with kubelets.
+var NodePolicyFlags = []string{"--authorization-mode=Node,RBAC", "--enable-admission-plugins=NodeRestriction", "--enable-bootstrap-token-auth"}
+
 // ControlPlane holds the generated credentials that API servers on one store share.
 type ControlPlane struct {
 	// Version is that of the API servers that start later. The default is OldestVersion.
 	Version Version
+	// PolicyFlags choose the authorizers and admission plugins of those servers. The default admits pods without a
+	// controller manager.
+	PolicyFlags []string
 
 	storeEndpoints        []string
 	storeScheme           string
@@ -88,6 +94,7 @@ func NewControlPlane(t testing.TB, storeEndpoints []string) *ControlPlane {
 	}
 	return &ControlPlane{
 		Version:               OldestVersion,
+		PolicyFlags:           []string{"--authorization-mode=RBAC", "--disable-admission-plugins=ServiceAccount"},
 		storeEndpoints:        storeEndpoints,
 		storeScheme:           "http://",
 		tokensByUser:          tokensByUser,

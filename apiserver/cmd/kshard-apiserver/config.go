@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+
+	apiextensionsserver "k8s.io/apiextensions-apiserver/pkg/apiserver"
+	"k8s.io/apimachinery/pkg/runtime"
+	genericregistry "k8s.io/apiserver/pkg/registry/generic"
+	"k8s.io/apiserver/pkg/server"
+	"k8s.io/apiserver/pkg/server/egressselector"
+	"k8s.io/apiserver/pkg/util/webhook"
+	"k8s.io/client-go/tools/cache"
+	aggregatorscheme "k8s.io/kube-aggregator/pkg/apiserver/scheme"
+	"k8s.io/kubernetes/cmd/kube-apiserver/app"
+	"k8s.io/kubernetes/cmd/kube-apiserver/app/options"
+	"k8s.io/kubernetes/pkg/api/legacyscheme"
+	"k8s.io/kubernetes/pkg/controlplane"
+	controlplaneserver "k8s.io/kubernetes/pkg/controlplane/apiserver"
+	"k8s.io/kubernetes/pkg/generated/openapi"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/failover"
+	"github.com/rovana-cloud/kshard/apiserver/internal/listers"
+	"github.com/rovana-cloud/kshard/apiserver/internal/nodegraph"
+	"github.com/rovana-cloud/kshard/apiserver/shim"
+)
+
+// newConfig returns upstream's configuration with all changes of this program. It calls the constructors that
+// app.NewConfig calls, because the admission plugins must already get the wrapped authorizer.
+func newConfig(ctx context.Context, serverOptions options.CompletedOptions) (*app.Config, error) {
+	egressLookup, err := startFailover(ctx, serverOptions)
+	if err != nil {
+		return nil, err
+	}
+	stores := shim.NewFactory(egressLookup)
+	storeListers := listers.New(stores.FindStore)
+	serverOptions.Etcd.StorageConfig.Transport.EgressLookup = egressLookup
+	serverOptions.Etcd.EnableWatchCache = false
+	serverOptions.Authentication.ServiceAccounts.OptionalTokenGetter = storeListers.RegisterInformers
+	if serverOptions.InformerName, err = cache.NewInformerName("kube-apiserver"); err != nil {
+		return nil, err
+	}
+	common := serverOptions.CompletedOptions
+	generic, informers, storageFactory, err := controlplaneserver.BuildGenericConfig(common,
+		[]*runtime.Scheme{legacyscheme.Scheme, apiextensionsserver.Scheme, aggregatorscheme.Scheme},
+		controlplane.DefaultAPIResourceConfigSource(), openapi.GetOpenAPIDefinitions, serverOptions.InformerName)
+	if err != nil {
+		return nil, err
+	}
+	// With --egress-selector-config-file, upstream has replaced the lookup. The allocators and the leases use this copy.
+	storageFactory.StorageConfig.Transport.EgressLookup = egressLookup
+	if storeListers.PodHandler != nil {
+		generic.Authorization.Authorizer = nodegraph.NewAuthorizer(ctx, generic.Authorization.Authorizer, storeListers.PodHandler, storeListers)
+	}
+
+	builtIn, serviceResolver, initializers, err := app.CreateKubeAPIServerConfig(serverOptions, generic, informers, storageFactory)
+	if err != nil {
+		return nil, err
+	}
+	config, proxyTransport := &app.Config{Options: serverOptions, KubeAPIs: builtIn}, builtIn.ControlPlane.ProxyTransport
+	webhookAuthentication := webhook.NewDefaultAuthenticationInfoResolverWrapper(proxyTransport, generic.EgressSelector, generic.LoopbackClientConfig, generic.TracerProvider)
+	config.ApiExtensions, err = controlplaneserver.CreateAPIExtensionsConfig(*generic, informers, initializers, common, serverOptions.MasterCount, serviceResolver, webhookAuthentication)
+	if err != nil {
+		return nil, err
+	}
+	config.Aggregator, err = controlplaneserver.CreateAggregatorConfig(*generic, common, informers, serviceResolver, proxyTransport, builtIn.ControlPlane.PeerProxy, initializers)
+	if err != nil {
+		return nil, err
+	}
+	for _, getter := range []*genericregistry.RESTOptionsGetter{
+		&generic.RESTOptionsGetter,
+		&config.ApiExtensions.GenericConfig.RESTOptionsGetter,
+		&config.ApiExtensions.ExtraConfig.CRDRESTOptionsGetter,
+		&config.Aggregator.GenericConfig.RESTOptionsGetter,
+	} {
+		*getter = stores.WrapGetter(*getter)
+	}
+	return config, nil
+}
+
+// startFailover returns the lookup of a monitored dialer that follows --egress-selector-config-file.
+func startFailover(ctx context.Context, serverOptions options.CompletedOptions) (egressselector.Lookup, error) {
+	var egressConfig server.Config
+	if err := serverOptions.EgressSelector.ApplyTo(&egressConfig); err != nil {
+		return nil, err
+	}
+	transport := serverOptions.Etcd.StorageConfig.Transport
+	if egressConfig.EgressSelector != nil {
+		transport.EgressLookup = egressConfig.EgressSelector.Lookup
+	}
+	return failover.Start(ctx, transport)
+}
