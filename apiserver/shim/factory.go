@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/kubernetes"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/features"
@@ -65,26 +66,52 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	if err != nil {
 		return nil, nil, err
 	}
-	upstream, destroyUpstream, err := generic.NewRawStorage(&config, newObject, newList, resourcePrefix)
-	if err != nil {
-		return nil, nil, err
-	}
 	transformer := config.Transformer
 	if transformer == nil {
 		transformer = identity.NewEncryptCheckTransformer()
 	}
-	if feature.DefaultFeatureGate.Enabled(features.AllowUnsafeMalformedObjectDeletion) {
-		transformer = etcd3.WithCorruptObjErrorHandlingTransformer(transformer)
+	decoder := etcd3.NewDefaultDecoder(config.Codec, storage.APIObjectVersioner{})
+	reportsCorruptObjects := feature.DefaultFeatureGate.Enabled(features.AllowUnsafeMalformedObjectDeletion)
+	if reportsCorruptObjects {
+		transformer, decoder = etcd3.WithCorruptObjErrorHandlingTransformer(transformer), etcd3.WithCorruptObjErrorHandlingDecoder(decoder)
+	}
+	listClient := &kubernetes.Client{Client: client}
+	listClient.Kubernetes = listClient
+	var upstream splitStore
+	// This store starts no goroutine, and does not own its client.
+	if upstream.hinted, err = etcd3.New(listClient, nil, config.Codec, newObject, newList, config.Prefix, resourcePrefix, config.GroupResource,
+		transformer, config.LeaseManagerConfig, decoder, storage.APIObjectVersioner{}); err != nil {
+		return nil, nil, err
+	}
+	if reportsCorruptObjects {
+		upstream.hinted = etcd3.NewStoreWithUnsafeCorruptObjectDeletion(upstream.hinted, config.GroupResource)
+	}
+	var destroyUpstream factory.DestroyFunc
+	if upstream.Interface, destroyUpstream, err = generic.NewRawStorage(&config, newObject, newList, resourcePrefix); err != nil {
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	decorated := NewStore(ctx, upstream, Config{
 		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList,
-		ObjectType: ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
+		ObjectType: &ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
 	})
 	if config.GroupResource.Group == "" {
 		f.coreStores.Store(config.GroupResource, decorated)
 	}
 	return decorated, func() { cancel(); destroyUpstream() }, nil
+}
+
+// splitStore serves lists with a hint from a second etcd3 store, because upstream's own client takes no interceptor.
+type splitStore struct {
+	storage.Interface
+	hinted storage.Interface
+}
+
+func (s splitStore) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
+	if storeclient.HasHint(ctx) {
+		return s.hinted.GetList(ctx, key, options, list)
+	}
+	return s.Interface.GetList(ctx, key, options, list)
 }
 
 // FindStore returns the store of a resource of the core group.

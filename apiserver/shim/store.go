@@ -19,6 +19,7 @@ import (
 	"k8s.io/apiserver/pkg/util/flowcontrol"
 	"k8s.io/utils/ptr"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/selector"
 	"github.com/rovana-cloud/kshard/apiserver/internal/sharedwatch"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
@@ -35,7 +36,7 @@ type Config struct {
 	Client *clientv3.Client
 	// KeyPrefix is the value of --etcd-prefix, and ResourcePrefix follows it in each key.
 	KeyPrefix, ResourcePrefix string
-	ObjectType                ObjectType
+	ObjectType                *ObjectType
 	NewList                   func() runtime.Object
 }
 
@@ -52,7 +53,7 @@ func NewStore(ctx context.Context, upstream storage.Interface, config Config) *S
 		storage.Interface
 		storeclient.Reader
 	}{upstream, storeclient.Reader{Client: config.Client}}
-	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, &config.ObjectType)}
+	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType)}
 }
 
 // Watch implements storage.Interface.
@@ -92,8 +93,12 @@ func (s *Store) convertKey(key string, isRecursive bool) (storeclient.Range, err
 	return keys, err
 }
 
-// GetList repeats a list whose connection was lost. clientv3 does that for Range, but not for RangeStream.
+// GetList sends the selectors to the store as a hint, and repeats a list whose connection was lost. clientv3 does that
+// for Range, but not for RangeStream.
 func (s *Store) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
+	if options.Recursive {
+		ctx = storeclient.WithHint(ctx, selector.NewHint(s.Config.ObjectType, options.Predicate))
+	}
 	for attempt := 1; ; attempt++ {
 		err := s.Interface.GetList(ctx, key, options, list)
 		if !isConnectionError(err) || attempt == maxListAttempts {

@@ -101,7 +101,7 @@ func (f *fixture) installShim(t *testing.T) {
 	f.hasShim = true
 	f.Interface = shim.NewStore(t.Context(), f.Interface, shim.Config{
 		Client: f.client.Client, KeyPrefix: f.keyPrefix, ResourcePrefix: "/pods/",
-		ObjectType: shim.ObjectType{
+		ObjectType: &shim.ObjectType{
 			Resource: podResource, Transformer: f.transformer, Codec: f.codec,
 			NewObject: func() runtime.Object { return &example.Pod{} }, GetAttributes: getPodAttributes,
 		},

@@ -50,11 +50,8 @@ func (i *Index[Member]) AddMember(member Member, selector *Selector) (removeMemb
 	}
 }
 
-// estimateCost prefers the attribute that needs no decoding, and then the term that the fewest members share.
+// estimateCost prefers the term that the fewest members share.
 func (i *Index[Member]) estimateCost(candidate term) int {
-	if candidate.attribute == nodeNameAttribute {
-		return -1
-	}
 	memberCount := 0
 	for _, value := range candidate.values {
 		memberCount += len(i.indexed[candidate.attribute][value])

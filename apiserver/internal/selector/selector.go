@@ -1,43 +1,39 @@
 // Package selector matches stored objects against label, field and shard selectors, and indexes selectors by the
 // values that they require.
 //
-// Defaulting and conversion can change labels and fields, so attributes come from the decoded object. The exception is
-// a pod's spec.nodeName, which is read from the stored bytes: a pod on a node that nobody watches is never decoded.
+// An attribute is read from the stored bytes where defaulting and conversion cannot change it, so an object that no
+// selector selects is usually not decoded.
 package selector
 
 import (
+	"slices"
+
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/selection"
 	"k8s.io/apiserver/pkg/storage"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 )
 
 // Attribute names a label or a selectable field.
-type Attribute struct {
-	isLabel bool
-	name    string
-}
-
-var nodeNameAttribute = Attribute{name: "spec.nodeName"}
+type Attribute kubeobject.Attribute
 
 // GetValue returns "" for an absent attribute.
 func (a Attribute) GetValue(object *storedobject.Object) (string, error) {
-	if a == nodeNameAttribute {
-		if nodeName, isKnown := object.ReadNodeName(); isKnown {
-			return nodeName, nil
-		}
+	if value, isKnown := object.ReadAttribute(kubeobject.Attribute(a)); isKnown {
+		return value, nil
 	}
 	decoded, err := object.Decode()
 	if err != nil {
 		return "", err
 	}
 	labelSet, fieldSet, err := decoded.GetAttributes()
-	if a.isLabel {
-		return labelSet[a.name], err
+	if a.IsLabel {
+		return labelSet[a.Name], err
 	}
-	return fieldSet[a.name], err
+	return fieldSet[a.Name], err
 }
 
 // term requires an attribute to have one of values.
@@ -51,33 +47,40 @@ type Selector struct {
 	predicate storage.SelectionPredicate
 	// terms are necessary conditions of predicate.
 	terms []term
-	// hasOneRequirement means that predicate is one requirement on a field.
-	hasOneRequirement bool
+	// areTermsSufficient means that predicate selects each object that matches all terms.
+	areTermsSufficient bool
 }
 
-// New returns the selector that is equivalent to predicate.
-func New(predicate storage.SelectionPredicate) *Selector {
+func fillSelectors(predicate storage.SelectionPredicate) storage.SelectionPredicate {
 	if predicate.Label == nil {
 		predicate.Label = labels.Everything()
 	}
 	if predicate.Field == nil {
 		predicate.Field = fields.Everything()
 	}
+	return predicate
+}
+
+// New returns the selector that is equivalent to predicate.
+func New(predicate storage.SelectionPredicate) *Selector {
+	predicate = fillSelectors(predicate)
+	s := &Selector{predicate: predicate}
 	fieldRequirements := predicate.Field.Requirements()
-	withoutFields := predicate
-	withoutFields.Field = fields.Everything()
-	s := &Selector{predicate: predicate, hasOneRequirement: len(fieldRequirements) == 1 && withoutFields.Empty()}
 	for _, requirement := range fieldRequirements {
 		if requiresValue(requirement.Operator) {
-			s.terms = append(s.terms, term{Attribute{name: requirement.Field}, []string{requirement.Value}})
+			s.terms = append(s.terms, term{Attribute{Name: requirement.Field}, []string{requirement.Value}})
 		}
 	}
-	labelRequirements, _ := predicate.Label.Requirements()
+	labelRequirements, isSatisfiable := predicate.Label.Requirements()
 	for _, requirement := range labelRequirements {
-		if requiresValue(requirement.Operator()) {
-			s.terms = append(s.terms, term{Attribute{isLabel: true, name: requirement.Key()}, requirement.ValuesUnsorted()})
+		// A term cannot tell an empty label from an absent one.
+		if values := requirement.ValuesUnsorted(); requiresValue(requirement.Operator()) && !slices.Contains(values, "") {
+			s.terms = append(s.terms, term{Attribute{IsLabel: true, Name: requirement.Key()}, values})
 		}
 	}
+	remainder := predicate
+	remainder.Label, remainder.Field = labels.Everything(), fields.Everything()
+	s.areTermsSufficient = isSatisfiable && remainder.Empty() && len(s.terms) > 0 && len(s.terms) == len(fieldRequirements)+len(labelRequirements)
 	return s
 }
 
@@ -90,10 +93,16 @@ func (s *Selector) MatchObject(object *storedobject.Object) (bool, error) {
 	if object == nil || s.predicate.Empty() {
 		return object != nil, nil
 	}
-	if required, isRequired := s.predicate.Field.RequiresExactMatch(nodeNameAttribute.name); isRequired {
-		if actual, isKnown := object.ReadNodeName(); isKnown && (actual != required || s.hasOneRequirement) {
-			return actual == required, nil
+	isDecided := s.areTermsSufficient
+	for _, term := range s.terms {
+		value, isKnown := object.ReadAttribute(kubeobject.Attribute(term.attribute))
+		if isKnown && !slices.Contains(term.values, value) {
+			return false, nil
 		}
+		isDecided = isDecided && isKnown
+	}
+	if isDecided {
+		return true, nil
 	}
 	decoded, err := object.Decode()
 	if err != nil {

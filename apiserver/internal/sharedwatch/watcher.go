@@ -135,7 +135,7 @@ func (w *watcher) runStates() {
 }
 
 func (w *watcher) sendSnapshot() (state, error) {
-	for batch, err := range w.hub.source.ReadSnapshot(w.ctx, w.request.Keys) {
+	for batch, err := range w.hub.source.ReadSnapshot(w.newHintedContext(), w.request.Keys) {
 		if err != nil {
 			return stateEnded, err
 		}
@@ -177,7 +177,7 @@ func (w *watcher) joinFeed() (_ state, err error) {
 }
 
 func (w *watcher) replayChanges() (state, error) {
-	for batch, err := range w.hub.source.ReadChanges(w.ctx, w.request.Keys, w.revision, replayProgressInterval) {
+	for batch, err := range w.hub.source.ReadChanges(w.newHintedContext(), w.request.Keys, w.revision, replayProgressInterval) {
 		if err == nil {
 			err = w.sendChanges(w.decodeBatch(batch), batch.Revision, w.pollBookmarkTimer())
 		}
@@ -216,6 +216,11 @@ func (w *watcher) followFeed() (state, error) {
 			return stateEnded, feedError
 		}
 	}
+}
+
+// newHintedContext returns the context of a private read, which needs only the selected objects.
+func (w *watcher) newHintedContext() context.Context {
+	return storeclient.WithHint(w.ctx, selector.NewHint(w.hub.objectType, w.request.Predicate))
 }
 
 // decodeBatch returns the changes of a private read.

@@ -52,6 +52,8 @@ func Connect(config storagebackend.TransportConfig) (*clientv3.Client, error) {
 			grpc.WithStaticStreamWindowSize(streamWindowBytes),
 			grpc.WithStaticConnWindowSize(connectionWindowBytes),
 			grpc.WithConnectParams(connectParameters),
+			grpc.WithChainUnaryInterceptor(interceptCall),
+			grpc.WithChainStreamInterceptor(interceptStream),
 		},
 	}
 	dial, err := FindDialer(config)

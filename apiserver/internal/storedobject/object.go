@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -29,6 +30,9 @@ type Type struct {
 	NewObject   func() runtime.Object
 	// GetAttributes returns the labels and selectable fields of an object.
 	GetAttributes storage.AttrFunc
+
+	apiVersionOnce   sync.Once
+	customAPIVersion string
 }
 
 // Object is one version of a stored object.
@@ -36,6 +40,8 @@ type Object struct {
 	objectType *Type
 	revision   int64
 	decrypt    func() ([]byte, error)
+
+	lastAttribute atomic.Pointer[attributeValue]
 
 	decodeOnce  sync.Once
 	decoded     *Decoded
@@ -58,15 +64,6 @@ func New(ctx context.Context, objectType *Type, key, storedValue []byte, revisio
 type DecryptionError struct{ error }
 
 func (e DecryptionError) Unwrap() error { return e.error }
-
-// ReadNodeName returns spec.nodeName without decoding. isKnown is false unless the object is a pod in protobuf.
-func (o *Object) ReadNodeName() (nodeName string, isKnown bool) {
-	plaintext, err := o.decrypt()
-	if err != nil {
-		return "", false
-	}
-	return parseNodeName(plaintext)
-}
 
 // Decode returns the object after defaulting and conversion.
 func (o *Object) Decode() (*Decoded, error) {
