@@ -23,7 +23,7 @@ func init() {
 }
 
 // An alteration replaces valueText, which starts each result of createValue, with alteredText.
-const valueText, alteredText = "value ", "VALUE "
+const valueText, alteredText = `{"v":"value `, `{"v":"VALUE `
 
 // encodeValue converts a result of createValue to the stored form that a gateway uses for key.
 func encodeValue(key string, stored []byte) []byte {

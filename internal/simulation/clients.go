@@ -158,10 +158,10 @@ func (c *clients) drawWrite(key string) wire.Write {
 	return write
 }
 
-// createValue returns a stored value that no other write has.
+// createValue returns a stored value that no other write has. Padding makes it opaque to hints.
 func (c *clients) createValue(paddingBytes int) []byte {
 	c.valueCount++
-	value := fmt.Append(nil, valueText, c.valueCount, " ")
+	value := formatPod(c.valueCount)
 	for range paddingBytes {
 		value = append(value, byte(c.random.Uint32()))
 	}
@@ -271,7 +271,7 @@ func (c *clients) drawPastRevision() domain.Revision {
 func (c *clients) drawList() gateway.ListRequest {
 	request := gateway.ListRequest{
 		Client: gateway.ClientID(c.random.IntN(3)), Span: drawElement(c.random, querySpans...), Limit: drawElement[int64](c.random, 0, 2, 3, 5),
-		IsKeysOnly: c.drawChance(0.1), IsCountOnly: c.drawChance(0.1), IsStream: c.drawChance(0.3),
+		IsKeysOnly: c.drawChance(0.1), IsCountOnly: c.drawChance(0.1), IsStream: c.drawChance(0.3), Hint: c.drawHint(),
 	}
 	if c.drawChance(0.25) {
 		request.Revision = c.drawPastRevision()
@@ -300,7 +300,7 @@ func (c *clients) sendList(p *process, request gateway.ListRequest, done func(or
 		floor := c.history.GetFloor()
 		page := oracle.Page{
 			Span: request.Span, Revision: request.Revision, IsPinned: request.Revision > 0,
-			Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly,
+			Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, MayOmit: newOmissionTest(request.Hint),
 		}
 		var list *gateway.List
 		list = p.Gateway.StartList(request, func(chunk *gateway.Chunk, err error) {

@@ -70,6 +70,7 @@ func (c *clients) connectStreamTo(w *watchStream, p *process) {
 				c.logger.Debug("watch", "node", p.Loop.ID, "span", record.Span, "after", record.Position)
 				connection.stream.Create(watch.Request{
 					ID: int64(index + 1), Span: record.Span, StartRevision: record.Position + 1, WithPrevious: true, WithProgress: c.drawChance(0.3),
+					Hint: record.Hint,
 				})
 			}
 		}
@@ -144,7 +145,7 @@ func (c *clients) startWatchClient() {
 			switch {
 			case index >= 0:
 				c.disconnectStream(w)
-				w.watches[index] = c.history.AddWatch(drawElement(c.random, querySpans...), c.drawPastRevision())
+				w.watches[index] = c.addRandomWatch(c.drawPastRevision())
 				c.connectStream(w)
 			case !w.isConnected() || c.drawChance(0.05):
 				c.connectStream(w)

@@ -107,11 +107,18 @@ func (l *changeLog) checkWatch(watch *Watch) {
 			continue
 		}
 		for _, current := range l.timelines[key].changes {
-			if revision := current.version.ModRevision; watch.after < revision && revision <= watch.Position && !isDelivered[revision] {
+			if revision := current.version.ModRevision; watch.after < revision && revision <= watch.Position && !isDelivered[revision] &&
+				!l.mayOmitChange(watch, current.version) {
 				l.report(checker.RuleWatchEvents, "a watch of %v over (%d, %d] lacks %s", watch.Span, watch.after, watch.Position, formatVersion(current.version))
 			}
 		}
 	}
+}
+
+// mayOmitChange reports whether the hint of watch rejects both version and the one that it replaced, if that is known.
+func (l *changeLog) mayOmitChange(watch *Watch, version domain.KeyValue) bool {
+	previous, isKnown := l.getState(version.Key, version.ModRevision-1)
+	return watch.MayOmit != nil && (!version.IsLive() || watch.MayOmit(version.Value)) && (!isKnown || !previous.IsLive() || watch.MayOmit(previous.Value))
 }
 
 // checkPage checks the keys, the count and HasMore of page.
@@ -147,14 +154,16 @@ func (l *changeLog) checkPage(page Page) {
 		if state.IsLive() {
 			liveCount++
 		}
-		if isCovered && !isSameState(state, listed, !page.IsKeysOnly) {
+		isOmitted := page.MayOmit != nil && state.IsLive() && !listed.IsLive() && page.MayOmit(state.Value)
+		if isCovered && !isOmitted && !isSameState(state, listed, !page.IsKeysOnly) {
 			l.report(rule, "%v at revision %d shows %s, expected %s", page.Span, page.Revision, formatVersion(listed), formatVersion(state))
 		}
 	}
 	if len(remaining) > 0 {
 		l.report(rule, "%v at revision %d has the misplaced or unknown key %q", page.Span, page.Revision, remaining[0].Key)
 	}
-	if !page.Span.IsSingleKey() && (page.Count < liveCount || page.Count > liveCount+unknownCount) {
+	isFilteredCount := page.MayOmit != nil && !page.IsCountOnly && page.Count <= size+1
+	if !page.Span.IsSingleKey() && !isFilteredCount && (page.Count < liveCount || page.Count > liveCount+unknownCount) {
 		l.report(checker.RuleWrongCount, "%v at revision %d has count %d, expected %d", page.Span, page.Revision, page.Count, liveCount)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
 )
@@ -116,6 +117,8 @@ type Page struct {
 	IsCountOnly bool
 	// IsPinned is true if the client has named Revision, which may then lie inside a range deletion.
 	IsPinned bool
+	// MayOmit, if set, reports whether the list's hint rejects a stored value. Count may then cover only KeyValues and HasMore.
+	MayOmit func(stored []byte) bool
 }
 
 // AddPage records the result of a list.
@@ -150,6 +153,9 @@ type Watch struct {
 	Span keyspace.Span
 	// Position is the revision of the last event or progress response. A client resumes above it.
 	Position domain.Revision
+	// Hint is that of each resumption. MayOmit, which accompanies it, reports whether it rejects a stored value.
+	Hint    *selector.Hint
+	MayOmit func(stored []byte) bool
 
 	after  domain.Revision
 	events []timedEvent
