@@ -56,7 +56,9 @@ func (c *versionController) activateMinVersion(task *eventloop.Task) {
 		for _, node := range c.View.GetState().Nodes {
 			command.Nodes = append(command.Nodes, catalog.NodeVersion{Node: node.ID, MaxVersion: command.Version})
 		}
-		c.tryCommand(task, command)
+		if c.tryCommand(task, command) {
+			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
+		}
 	}
 }
 
