@@ -13,13 +13,13 @@ It did not read the vote gate and guard, erasure's changes of the log, `cmd/` or
 
 ## Tests that became weaker
 
-| Where | Change |
-|---|---|
-| `simulation/disk_faults.go` | No disk is lost during another node's disk check, although that overlap is inside the fault model. It should return as a check of safety alone. |
-| `simulation/rollback_faults.go` | The operator accepts disks in every layout, also where six coordinators must recover by themselves. |
-| `simulation/liveness_issues_test.go` | Reboots use six coordinators. The case of three with a long outage is gone. |
-| `simulation/lasting_faults.go` | Link faults no longer start with lagging replicas. |
-| `test/isolation` | `TestHeavyClientsHarmNoOtherInTheirProcess` is deleted. |
+| Where | Change | Now |
+|---|---|---|
+| `simulation/disk_faults.go` | No disk is lost during another node's disk check, although that overlap is inside the fault model. | Restored. Two faults that keep a node down until others catch up omit their second fault if a disk check still runs after 10 s. |
+| `simulation/rollback_faults.go` | The operator accepts disks in every layout, also where six coordinators must recover by themselves. | Six coordinators in format 6 get no operator. |
+| `simulation/liveness_issues_test.go` | Reboots use six coordinators. The case of three with a long outage is gone. | Three stall, as documented, and must serve after `--accept-copied-disk`. |
+| `simulation/lasting_faults.go` | Link faults no longer start with lagging replicas. | Restored, except for the quarter of the faults that slow the links between healthy nodes. |
+| `test/isolation` | `TestHeavyClientsHarmNoOtherInTheirProcess` is deleted. | Restored. As before, it accepts a timeout and no other error. |
 
 ## Faults on real processes
 

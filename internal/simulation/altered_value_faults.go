@@ -73,8 +73,8 @@ func injectAlteredValues(s *simulation, task *eventloop.Task) bool {
 	if directory, err := findDatabase(victim.fs, id); err == nil {
 		alteredCount = alterStoredValues(s, victim.fs, directory)
 	}
-	s.waitUntil(task, "the other replicas to catch up", func() bool { return haveOthersApplied(s, victim, shardID, appliedIndex) })
-	if shard := s.getState().FindShard(shardID); shard != nil {
+	hasOtherCopies := waitUntilOthersHaveApplied(s, task, victim, shardID, appliedIndex)
+	if shard := s.getState().FindShard(shardID); shard != nil && hasOtherCopies {
 		if other := drawElement(s.random, s.listReplicaMachines(shard)...); canLoseDisk(s, other) {
 			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
 			victims = append(victims, other)

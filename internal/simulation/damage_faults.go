@@ -43,9 +43,7 @@ func injectLatentDamage(s *simulation, task *eventloop.Task, shouldLoseDisk bool
 	victims, appliedIndex := []*machine{victim}, victim.process.Host.FindGroup(shard).GetAppliedIndex()
 	s.crashMachines(victim)
 	isDamaged := damageDatabase(s, victim.fs, id)
-	if shouldLoseDisk {
-		// Otherwise the two faults could destroy both copies of a committed entry.
-		s.waitUntil(task, "the other replicas to catch up", func() bool { return haveOthersApplied(s, victim, shard, appliedIndex) })
+	if shouldLoseDisk && waitUntilOthersHaveApplied(s, task, victim, shard, appliedIndex) {
 		if other := drawElement(s.random, s.listReplicaMachines(drawGroupOf(s, victim))...); canLoseDisk(s, other) {
 			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
 			victims = append(victims, other)
@@ -54,6 +52,17 @@ func injectLatentDamage(s *simulation, task *eventloop.Task, shouldLoseDisk bool
 	s.restartMachines(victims...)
 	waitForDamageRepair(s, task, victim)
 	return isDamaged
+}
+
+// waitUntilOthersHaveApplied must return true before a second fault, which could otherwise destroy the last copy of a committed
+// entry. It returns false if the disk check of another node is still running after recoveryTimeout, since that may need the stopped machine.
+func waitUntilOthersHaveApplied(s *simulation, task *eventloop.Task, stopped *machine, shard domain.ShardID, index uint64) bool {
+	hasApplied := func() bool { return haveOthersApplied(s, stopped, shard, index) }
+	if !s.pollUntil(task, recoveryTimeout, hasApplied) && slices.ContainsFunc(s.machines, (*machine).isCheckingDisk) {
+		return false
+	}
+	s.waitUntil(task, "the other replicas to catch up", hasApplied)
+	return true
 }
 
 // waitForDamageRepair takes a machine that has just started with a damaged file.

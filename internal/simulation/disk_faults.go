@@ -43,11 +43,9 @@ func isRepairedExcept(s *simulation, excluded domain.NodeID) bool {
 		})
 }
 
-// canLoseDisk is false during the disk check of another node, which may need an answer from m.
 func canLoseDisk(s *simulation, m *machine) bool {
 	node := s.getState().FindNode(m.ID)
-	return m.process != nil && m.verifiedDisk != 0 && node != nil && node.Disk == m.verifiedDisk && isRepaired(s) &&
-		!slices.ContainsFunc(excludeMachines(s.machines, m), (*machine).isCheckingDisk)
+	return m.process != nil && m.verifiedDisk != 0 && node != nil && node.Disk == m.verifiedDisk && isRepaired(s)
 }
 
 func (m *machine) isCheckingDisk() bool {

@@ -23,6 +23,7 @@ const (
 	// Slow links within the core add recoveryRoundTripCount of their round trips.
 	recoveryTimeout        = 10 * time.Second
 	recoveryRoundTripCount = 20
+	healthTimeout          = 5 * time.Second
 	countRecoveries        = "recoveries during a lasting fault"
 )
 
@@ -35,7 +36,8 @@ func init() {
 func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 	s.clients.isCheckingRecovery = true
 	defer func() { s.clients.isCheckingRecovery = false }()
-	if !waitUntilHealthy(s, task) {
+	hasSlowCore := s.drawChance(0.25)
+	if !s.pollUntil(task, healthTimeout, func() bool { return isHealthy(s) }) || hasSlowCore && !waitUntilReplicasHaveCaughtUp(s, task) {
 		return false
 	}
 	waitUntilDisksHaveSpace(s, task)
@@ -44,16 +46,12 @@ func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 	} else if s.drawChance(0.5) {
 		s.sealEpoch()
 	}
-	return checkRecovery(s, task, drawLinkPattern(s))
+	return checkRecovery(s, task, drawLinkPattern(s, hasSlowCore))
 }
 
-// waitUntilHealthy waits for isHealthy, and then until each replica has applied all that its group had applied by then.
-// A replica that needs a snapshot is no part of a working majority. The result is false after a timeout.
-func waitUntilHealthy(s *simulation, task *eventloop.Task) bool {
-	const timeout = 5 * time.Second
-	if !s.pollUntil(task, timeout, func() bool { return isHealthy(s) }) {
-		return false
-	}
+// waitUntilReplicasHaveCaughtUp waits until each replica has applied all that its group has applied now. Over a slow link,
+// a snapshot in the simulation's small chunks outlasts recoveryTimeout. The result is false after healthTimeout.
+func waitUntilReplicasHaveCaughtUp(s *simulation, task *eventloop.Task) bool {
 	appliedIndexes := map[domain.ShardID]uint64{}
 	for _, shard := range s.getState().Shards {
 		for _, m := range s.listReplicaMachines(&shard) {
@@ -63,7 +61,7 @@ func waitUntilHealthy(s *simulation, task *eventloop.Task) bool {
 		}
 	}
 	isLagging := func(shard cluster.Shard) bool { return !haveOthersApplied(s, nil, shard.ID, appliedIndexes[shard.ID]) }
-	return s.pollUntil(task, timeout, func() bool { return isHealthy(s) && !slices.ContainsFunc(s.getState().Shards, isLagging) })
+	return s.pollUntil(task, healthTimeout, func() bool { return isHealthy(s) && !slices.ContainsFunc(s.getState().Shards, isLagging) })
 }
 
 // isHealthy reports whether all nodes are ready, and no group changes its replicas.

@@ -51,7 +51,7 @@ func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 }
 
 // drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.
-func drawLinkPattern(s *simulation) *linkPattern {
+func drawLinkPattern(s *simulation, hasSlowCore bool) *linkPattern {
 	pattern := &linkPattern{core: s.machines}
 	for range drawElement(s.random, 1, 3, 4*len(s.machines)) {
 		smaller := &linkPattern{core: excludeMachines(pattern.core, drawVictim(s))}
@@ -67,7 +67,7 @@ func drawLinkPattern(s *simulation) *linkPattern {
 			}
 		}
 	}
-	if s.drawChance(0.25) {
+	if hasSlowCore {
 		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
 		s.world.LossRate, s.world.DelayRate = 0, 0
 		slow := drawElement(s.random, pattern.core...)

@@ -31,14 +31,20 @@ func TestGatewaysStayReadyWhileMostNodesAreDown(t *testing.T) {
 }
 
 func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
-	for name, test := range map[string]struct{ isRebooted, isOutageLong bool }{
-		"process": {}, "machine in a long outage": {true, true}, "machine right after the failures": {isRebooted: true},
+	for name, test := range map[string]struct {
+		coordinatorCount         int
+		isRebooted, isOutageLong bool
+	}{
+		"process":                               {coordinatorCount: 3},
+		"machine of three in a long outage":     {3, true, true},
+		"machine of three right after failures": {3, true, false},
+		"machine of six in a long outage":       {6, true, true},
+		"machine of six right after failures":   {6, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			selected := newTopologyScenario()
-			if selected.storageNodeCount = 6; test.isRebooted {
-				selected.coordinatorCount = 6
-			}
+			selected.storageNodeCount, selected.coordinatorCount = 6, test.coordinatorCount
+			needsOperator := test.isRebooted && test.coordinatorCount == 3
 			var violation error
 			runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 				shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
@@ -52,10 +58,17 @@ func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 					c.coordinators[1].bootRecord.RestartMachine()
 				}
 				c.restartMachines(c.coordinators[1])
-				violation = c.checkHealthyShard(task)
+				if violation = c.checkHealthyShard(task); needsOperator {
+					acceptUnprovenDisks(c.simulation, task, stopped...)
+					assert.NoError(t, c.checkHealthyShard(task), "after --accept-copied-disk")
+				}
 				c.restartMachines(stopped...)
 			})
-			assert.NoError(t, violation)
+			if needsOperator {
+				knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+			} else {
+				assert.NoError(t, violation)
+			}
 		})
 	}
 }

@@ -78,9 +78,12 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 // acceptUnprovenDisks is the operator after a power loss from which the machines dead do not return. With an odd number of
 // coordinators, or two dead ones of six, the others cannot tell that from a rollback. They must wait, and one flag must end the wait of all.
 func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead ...*machine) {
-	coordinators := s.listReplicaMachines(s.getState().FindShard(domain.CatalogShard))
+	catalog := s.getState().FindShard(domain.CatalogShard)
+	coordinators := s.listReplicaMachines(catalog)
 	running := excludeMachines(coordinators, dead...)
-	if len(running) == len(coordinators) {
+	isInFormat5 := func(m *machine) bool { return !m.process.Loop.IsVersionActive(codec.Version6) }
+	mustRecoverAlone := len(coordinators) == 6 && len(running) == 5 && !isReconfiguring(*catalog) && !slices.ContainsFunc(running, isInFormat5)
+	if len(running) == len(coordinators) || mustRecoverAlone {
 		return
 	}
 	task.Sleep(drawStartGap(s))
@@ -95,7 +98,7 @@ func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead ...*machine) 
 		s.killProcess(m)
 		s.restartMachines(m)
 		// In format 5, each waiting coordinator needs its own flag.
-		if m.acceptedCopyID = ""; m.process.Loop.IsVersionActive(codec.Version6) {
+		if m.acceptedCopyID = ""; !isInFormat5(m) {
 			return
 		}
 	}

@@ -6,4 +6,4 @@
 - **Cause:** its 13,000 callers starved the ordinary client of CPU time in their shared process.
 - **Fix:** CI runs it beside the other jobs again. Callers with their own connections run in a child process.
 - **Test:** the test itself. [Its reviewer](../replaced-tests.md) judged the second process a weakening, so `TestHeavyClientsHarmNoOtherInTheirProcess` kept the former arrangement.
-  It passed with or without a timeout, which depends on the Go scheduler of the client's process, so it was deleted. The flag `-single-process` still runs that arrangement, and accepts no timeout.
+  It accepts a timeout, which depends on the Go scheduler of the client's process. The flag `-single-process` runs that arrangement and accepts none.

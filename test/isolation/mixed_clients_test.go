@@ -185,10 +185,23 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
 	defer cancel()
-	startOrdinaryClient(ctx, t, &group, shared)
+	startOrdinaryClient(ctx, t, &group, shared, t.Error)
 	runHeavyClients(ctx, t, cluster, shared, *memoryLimitMiB)
 	group.Wait()
 	assert.Equal(t, terms, getTerms(t, cluster), "terms before and after the load")
+}
+
+// The Go scheduler of the client's process can delay a call beyond callTimeout. Every refusal and every wrong answer fails the test.
+func TestHeavyClientsHarmNoOtherInTheirProcess(t *testing.T) {
+	cluster, shared := startCappedCluster(t, *memoryLimitMiB, 200)
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
+	defer cancel()
+	startOrdinaryClient(ctx, t, &group, shared, t.Log)
+	group.Go(func() { runCallers(ctx, t, cluster.Endpoints[0], shared) })
+	runCallers(ctx, t, cluster.Endpoints[0], nil)
+	group.Wait()
 }
 
 func TestNoNodeIsKilledUnderTheSmallestMemoryLimit(t *testing.T) {

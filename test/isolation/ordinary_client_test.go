@@ -3,6 +3,7 @@ package isolation
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -67,8 +70,8 @@ func newUpdateCheck(t *testing.T, connection *grpc.ClientConn, key string, value
 	}
 }
 
-// startOrdinaryClient repeats each kind of call, without retries, until loadContext ends.
-func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.WaitGroup, connection *grpc.ClientConn) {
+// startOrdinaryClient repeats each kind of call, without retries, until loadContext ends or it exceeds callTimeout.
+func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.WaitGroup, connection *grpc.ClientConn, reportTimeout func(...any)) {
 	client, smallList := pb.NewKVClient(connection), newListRequest(ordinaryPrefix)
 	smallList.Limit = 10
 	for name, check := range map[string]func(context.Context) error{
@@ -87,7 +90,11 @@ func startOrdinaryClient(loadContext context.Context, t *testing.T, group *sync.
 				startTime := time.Now()
 				err := check(ctx)
 				cancel()
-				if !assert.NoError(t, err, "%s, with a callTimeout of %v", name, callTimeout) {
+				if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded {
+					reportTimeout(fmt.Errorf("%s exceeds callTimeout (%v): %w", name, callTimeout, err))
+					return
+				}
+				if !assert.NoError(t, err, name) {
 					return
 				}
 				latencies = append(latencies, time.Since(startTime).Round(time.Millisecond))
