@@ -8,7 +8,7 @@ It did not read the vote gate and guard, erasure's changes of the log, `cmd/` or
 1. **A lost write in a mixed cluster.** The new attester counts a coordinator for its own disk without storage witnesses, on which the disk check of b99bb6da relies.
    A new leader B commits with an old coordinator A while C is partitioned. B stops, and A's machine restarts on a snapshot before its report has reached the storage nodes.
    They and C confirm A, and A and C elect a leader without the entry. Fixed; see [the decision](mixed-cluster-witnesses.md).
-2. `lastRevision` in `server/erasure/driver.go` belongs to one gateway, so Defragment on three gateways compacts to R + 3.
+2. `lastRevision` in `server/erasure/driver.go` belongs to one gateway, so Defragment on three gateways compacts to R + 3. Fixed: the catalog selects the revision.
 3. An importer that is paused before `activateFence`, and aborted meanwhile, still fences etcd. Fixed: it checks before the activation, and removes its fence once it finds itself replaced.
 
 ## Tests that became weaker

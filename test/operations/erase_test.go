@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -66,6 +67,11 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, d.findFilesWithValues(t, oldValues))
 		oldValues = newValues
+
+		_, err = client.Defragment(ctx, d.getClientAddress(2))
+		require.NoError(t, err)
+		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(lastRevision+1))
+		require.NoError(t, err, "a second gateway has raised the compaction revision")
 	})
 	t.Run("a dead node is named", func(t *testing.T) {
 		nodes[2].Kill()

@@ -12,11 +12,12 @@
 // A node that does not answer delays no other node's rewrite. It could spread old values after its return, however, so
 // only a barrier that covers all nodes verifies an erasure.
 //
-// Nothing is stored. The client holds the revision and the barrier, and a restarted node repeats its rewrite.
+// No progress is stored. The client holds the revision and the barrier, and a restarted node repeats its rewrite.
 // Everything in this package belongs to the node's event loop.
 package erasure
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,7 +47,6 @@ type Driver struct {
 
 	// The remaining fields belong to EraseCompactedValues. A run is active while the two counts differ.
 	startedCount, finishedCount int
-	lastRevision                domain.Revision
 	lastError                   error
 	runEnds                     eventloop.Signal
 }
@@ -67,10 +67,8 @@ func (d *Driver) HandleCall(task *eventloop.Task, body []byte) []byte {
 // RunStep advances erasure as far as it can without waiting.
 func (d *Driver) RunStep(task *eventloop.Task, erasure admin.Erasure) (progress admin.ErasureProgress, err error) {
 	state, err := d.fetchState(task)
-	if err != nil {
+	if err = cmp.Or(err, requireVersion(task)); err != nil {
 		return progress, err
-	} else if !task.Loop.IsVersionActive(codec.Version6) {
-		return progress, fmt.Errorf("an erasure needs format version %d; upgrade all nodes and run `kshard finish-upgrade`", codec.Version6)
 	}
 	if erasure.Revision <= 0 || erasure.Revision > getRequestedRevision(state) {
 		if erasure.Revision, err = d.requestCompaction(task, erasure.Revision); err != nil {
@@ -112,20 +110,25 @@ func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
 }
 
 func (d *Driver) runErasure(task *eventloop.Task) error {
-	state, err := d.fetchState(task)
-	if err != nil {
+	if err := requireVersion(task); err != nil {
 		return err
 	}
-	// A compaction keeps the value that the write at exactly its revision has replaced, for that write's event. etcd does not.
-	if revision := getRequestedRevision(state); revision != d.lastRevision || revision == 0 {
-		d.lastRevision = revision + 1
+	if _, err := d.Catalog.Execute(task, catalog.SelectErasureRevision{}); err != nil {
+		return err
 	}
 	runStep := func(erasure admin.Erasure) (admin.ErasureProgress, error) { return d.RunStep(task, erasure) }
-	_, err = admin.RunErasure(admin.Erasure{Revision: d.lastRevision}, DefaultNodeTimeout, runStep, func() time.Duration {
+	_, err := admin.RunErasure(admin.Erasure{Revision: d.View.GetState().ErasureRevision}, DefaultNodeTimeout, runStep, func() time.Duration {
 		task.Sleep(admin.ErasureInterval)
 		return task.Loop.GetTime()
 	})
 	return err
+}
+
+func requireVersion(task *eventloop.Task) error {
+	if !task.Loop.IsVersionActive(codec.Version6) {
+		return fmt.Errorf("an erasure needs format version %d; upgrade all nodes and run `kshard finish-upgrade`", codec.Version6)
+	}
+	return nil
 }
 
 func getRequestedRevision(state *cluster.State) domain.Revision {
