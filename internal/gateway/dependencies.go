@@ -27,7 +27,10 @@ type Dependencies struct {
 	Shards    ShardClient
 	Revisions watch.RevisionSource
 	// Bounds is used only while View shows a sequencer with bounds.
-	Bounds pointread.Sequencer
+	Bounds interface {
+		pointread.Sequencer
+		watch.BoundReader
+	}
 	// Compact commits a compaction request in the catalog, and returns once View shows its
 	// immediate effect. It may return ErrCompacted. Other errors become ErrUnavailable.
 	Compact func(task *eventloop.Task, revision domain.Revision) error

@@ -96,7 +96,7 @@ type Gateway struct {
 func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gateway {
 	options = options.applyDefaults()
 	cursors := &cursorTable{loop: loop, cursors: map[cursorKey][]*cursor{}}
-	options.Watch.GetListRate = cursors.getListRate
+	options.Watch.GetListRate, options.Watch.Bounds = cursors.getListRate, dependencies.Bounds
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
 		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions),

@@ -25,6 +25,7 @@ const anyRoutingVersion = math.MaxUint64
 // applier is the background half of a replica. Only its atomic fields and verifier are shared with the loop.
 type applier struct {
 	store       *mvcc.Store
+	layout      keyspace.Layout
 	state       state
 	largeValues tuning.LargeValues
 	verifier    valueVerifier
@@ -52,6 +53,8 @@ type applyResult struct {
 	// writtenKeys, unless nil, includes the keys of all events that the result lacks.
 	writtenKeys    []string
 	previousValues previousValueMeter
+	// writtenTypes holds the type prefixes of all writes, also of failed ones, if the replica has feeds.
+	writtenTypes []string
 	// movingVersions are the versions that the entry added to the span of an outgoing move.
 	movingVersions []domain.StoredVersion
 	// hasNewOwnership makes the entry store the ownership record.
@@ -66,6 +69,12 @@ type applyResult struct {
 
 func (r *applyResult) needsReplyValue(write *orderedWrite, reply *wire.WriteReply) bool {
 	return !r.isUnawaited && (write.WithPrevious || !reply.Succeeded)
+}
+
+func (r *applyResult) addWrittenType(prefix string) {
+	if last := len(r.writtenTypes) - 1; last < 0 || r.writtenTypes[last] != prefix {
+		r.writtenTypes = append(r.writtenTypes, prefix)
+	}
 }
 
 func (a *applier) loadState(db *engine.DB, seed []byte) error {
@@ -164,6 +173,9 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	}
 	for index := range m.Writes {
 		write := &m.Writes[index]
+		if hasFeeds {
+			result.addWrittenType(a.layout.ParseScope(write.Key).Type)
+		}
 		if hasFeeds && !result.hasEvents {
 			result.writtenKeys = append(result.writtenKeys, write.Key)
 		}

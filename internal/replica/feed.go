@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -40,8 +41,12 @@ type feed struct {
 	sentBytes int
 	// congestedTickCount is the number of consecutive ticks at which the feed was busy on a congested connection.
 	congestedTickCount int
-	// isContinuous and isOptional are the fields of wire.Subscribe.
-	isContinuous, isOptional bool
+	// isContinuous, isOptional and isMerged are the fields of wire.Subscribe.
+	isContinuous, isOptional, isMerged bool
+	// typePrefix is that of span, if the feed is merged and inside one type.
+	typePrefix string
+	// isPending is true if the feed is in pendingFeeds and has been sent nothing since it was added.
+	isPending bool
 	// isDemanding is true while the feed is in demandingFeeds.
 	isDemanding bool
 	isEnded     bool
@@ -60,6 +65,8 @@ type feedEnvironment struct {
 	group    *raftgroup.Group
 	closed   *domain.Revision
 	hasFeeds *atomic.Bool
+	// hasStableOwnership is the condition of wire.FeedUpdate.Closed.
+	hasStableOwnership func(keyspace.Span) bool
 }
 
 // feedSet holds the feeds of one replica, and sends them its events and closed revisions.
@@ -70,6 +77,7 @@ type feedSet struct {
 	orderedFeeds []*feed
 	feedIndex    keyspace.SpanIndex[*feed]
 	pendingFeeds []*feed
+	mergedFeeds  []*feed
 	// demandingFeeds holds the feeds that have a demand or are continuous.
 	demandingFeeds []*feed
 	// sentBytes counts the stored bytes of events since the last tick. sendRate is their smoothed
@@ -107,7 +115,7 @@ func (s *feedSet) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsub
 
 // removeFeed leaves f in the ordered slices, which drop ended feeds when they are next visited.
 func (s *feedSet) removeFeed(f *feed) {
-	f.isEnded, f.events, f.demand, f.isContinuous = true, nil, 0, false
+	f.isEnded, f.events, f.demand, f.isContinuous, f.isPending = true, nil, 0, false, false
 	delete(s.feeds, f.feedKey)
 	s.feedIndex.Remove(f.indexEntry)
 	s.hasFeeds.Store(len(s.feeds) > 0)
@@ -129,7 +137,15 @@ func (s *feedSet) endFeeds(status wire.Status, isSelected func(*feed) bool) {
 }
 
 func (s *feedSet) sendUpdate(f *feed, through domain.Revision) {
-	s.loop.NotifyCaller(f.subscriber, &wire.FeedUpdate{Header: s.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
+	update := &wire.FeedUpdate{Header: s.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events}
+	isComplete := through >= *s.closed
+	if isComplete && s.hasStableOwnership(f.span) {
+		if update.Closed = *s.closed; failpoint.IsEnabled("feed-reports-closed-inside-round") {
+			update.Closed = through
+		}
+	}
+	s.loop.NotifyCaller(f.subscriber, update)
+	f.isPending = f.isPending && !isComplete
 	clear(f.events)
 	s.sentBytes, f.sentBytes = s.sentBytes+f.byteCount, f.sentBytes+f.byteCount
 	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, s.loop.GetTime()
@@ -165,12 +181,15 @@ func (s *feedSet) publishEvents(result *applyResult) {
 	for _, key := range result.writtenKeys {
 		s.visitFeeds(key, s.skipEvents)
 	}
+	for _, f := range s.mergedFeeds {
+		if !f.isEnded && slices.ContainsFunc(result.writtenTypes, func(prefix string) bool { return f.typePrefix == "" || f.typePrefix == prefix }) {
+			s.markPending(f)
+		}
+	}
 	for index := range result.events {
 		event := &result.events[index]
 		s.visitFeeds(event.Current.Key, func(f *feed) {
-			if len(f.events) == 0 {
-				s.pendingFeeds = append(s.pendingFeeds, f)
-			}
+			s.markPending(f)
 			if f.addEvent(*event); f.byteCount >= maxUpdateBytes {
 				s.sendUpdate(f, event.Current.ModRevision)
 			}
@@ -178,10 +197,16 @@ func (s *feedSet) publishEvents(result *applyResult) {
 	}
 }
 
-// flushFeeds updates the feeds that have events, and those that wait for progress and have some.
+func (s *feedSet) markPending(f *feed) {
+	if !f.isPending {
+		f.isPending, s.pendingFeeds = true, append(s.pendingFeeds, f)
+	}
+}
+
+// flushFeeds updates the pending feeds, and those that wait for progress and have some.
 func (s *feedSet) flushFeeds() {
 	for _, f := range s.pendingFeeds {
-		if len(f.events) > 0 {
+		if f.isPending {
 			s.sendUpdate(f, s.getFeedRevision())
 		}
 	}
@@ -212,4 +237,5 @@ func (s *feedSet) runFeedTimeouts(now time.Duration, isCurrent bool) {
 		}
 		return f.isEnded
 	})
+	s.mergedFeeds = slices.DeleteFunc(s.mergedFeeds, func(f *feed) bool { return f.isEnded })
 }

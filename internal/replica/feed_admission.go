@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -27,6 +29,13 @@ type lagState struct {
 	isLagging bool
 	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
 	acceptanceEndTime time.Duration
+}
+
+// hasStableOwnership reports whether the shard can lose span only in a round that starts after its last applied entry.
+// The controller requests a fence only after the source has applied wire.StepPrepare.
+func (r *replica) hasStableOwnership(span keyspace.Span) bool {
+	move := &r.state.Move
+	return r.canServeFeed(span) && (!move.IsSource || !move.Span.Overlaps(span) || failpoint.IsEnabled("prepared-source-reports-closed"))
 }
 
 func (r *replica) isCurrent() bool {
@@ -67,6 +76,10 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 	}
 	f.subscriber = caller
 	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
+	if request.IsMerged && !f.isMerged {
+		f.isMerged, f.typePrefix, r.mergedFeeds = true, r.layout.FindSpanScope(f.span).Type, append(r.mergedFeeds, f)
+		r.sendUpdate(f, r.getFeedRevision()) // Earlier writes without an event were not reported.
+	}
 	hasNewDemand := request.Demand > max(f.through, f.demand)
 	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
 		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)

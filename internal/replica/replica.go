@@ -52,9 +52,9 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	if r.state.Move.Progress.ChunkCount > 0 || r.state.hasOnlyIngestedData() {
 		r.repairer.RequestScan() // See valueVerifier.hasAlteredRecords.
 	}
-	r.applier.largeValues = r.loop.Tuning.LargeValues
+	r.applier.largeValues, r.applier.layout = r.loop.Tuning.LargeValues, r.layout
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
-	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, closed: &r.closed, hasFeeds: &r.applier.hasFeeds}
+	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, closed: &r.closed, hasFeeds: &r.applier.hasFeeds, hasStableOwnership: r.hasStableOwnership}
 	r.feeds = map[feedKey]*feed{}
 	group.SetProgressListener(r.handleProgress)
 	return r, nil

@@ -177,7 +177,7 @@ func (p *roundPipeline) startRound() {
 	if p.hasClaimedTerm || failpoint.IsEnabled("first-round-writes") {
 		started.requests = p.dequeueRequests()
 	}
-	writtenKeys := listDeclaredKeys(p.leader.getLayout(), started.writes)
+	writtenKeys, writtenTypes := listDeclaredKeys(p.leader.getLayout(), started.writes)
 	for _, pending := range started.writes {
 		pending.roundTime = started.stageTime
 		p.leader.prefetchPreviousValue(pending.write.Key)
@@ -186,7 +186,7 @@ func (p *roundPipeline) startRound() {
 		writtenKeys = nil
 	}
 	p.demanded, p.allocating = 0, started
-	claim := sequencer.Claim{Shard: p.group.Shard, Term: p.term}
+	claim := sequencer.Claim{Shard: p.group.Shard, Term: p.term, HasTypeList: len(started.steps) == 0, Types: writtenTypes}
 	p.sequencer.AllocateAsLeader(claim, writtenKeys, len(started.writes)+len(started.steps), func(revisions sequencer.Range) {
 		if !p.proposals.hasResigned {
 			p.proposeRound(started, revisions)
@@ -194,11 +194,12 @@ func (p *roundPipeline) startRound() {
 	})
 }
 
-// listDeclaredKeys returns the keys of writes for point reads, and their namespaces and types for lists.
-func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) []sequencer.KeyHash {
-	hashes := make([]sequencer.KeyHash, 0, 3*len(writes))
+// listDeclaredKeys returns the keys of writes for point reads, and their namespaces and types for lists. types has
+// each of those types once, for watches.
+func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) (hashes, types []sequencer.KeyHash) {
+	hashes = make([]sequencer.KeyHash, 0, 3*len(writes))
 	var previous keyspace.Scope
-	for _, pending := range writes {
+	for index, pending := range writes {
 		scope := layout.ParseScope(pending.write.Key)
 		hashes = append(hashes, sequencer.HashKey(pending.write.Key))
 		if scope.Namespace != previous.Namespace && !failpoint.IsEnabled("leader-declares-no-namespace") {
@@ -207,9 +208,13 @@ func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) []sequencer.Key
 		if scope.Type != previous.Type && !failpoint.IsEnabled("leader-declares-no-type") {
 			hashes = append(hashes, sequencer.HashKey(scope.Type))
 		}
+		if scope.Type != previous.Type || index == 0 {
+			types = append(types, sequencer.HashKey(scope.Type))
+		}
 		previous = scope
 	}
-	return hashes
+	slices.Sort(types)
+	return hashes, slices.Compact(types)
 }
 
 // dequeueRequests takes as many of the waiting requests as one round may have.

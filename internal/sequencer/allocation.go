@@ -29,9 +29,10 @@ type allocation struct {
 	waiters []waiter
 	// claims are those of the waiters. Every request of the allocation carries them.
 	claims []Claim
-	// The next three fields are those of allocateRequest.
+	// The next four fields are those of allocateRequest.
 	writtenKeys, readKeys []KeyHash
 	minBound              domain.Revision
+	readTypes             []ShardType
 
 	startTime   time.Duration
 	resendDelay time.Duration

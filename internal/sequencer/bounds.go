@@ -38,10 +38,14 @@ func (h *KeyHash) Code(c *codec.Codec) { codec.CodeInt(c, h) }
 //
 // The call uses no relay and waits for no other call. Callers combine the keys of a tick.
 func (c *Client) ReadBounds(keys []KeyHash, done func(current domain.Revision, bounds []domain.Revision)) {
+	c.startBoundRead(&allocation{readKeys: keys}, done)
+}
+
+func (c *Client) startBoundRead(a *allocation, done func(current domain.Revision, bounds []domain.Revision)) {
 	for _, earlier := range c.active {
 		c.shortenHedgeDelay(earlier)
 	}
-	a := &allocation{floor: c.knownRevision, readKeys: keys}
+	a.floor = c.knownRevision
 	a.waiters = []waiter{{done: func(result Range) {
 		bounds := a.selectBounds(result.Last)
 		c.advanceToBound(result.Last, min(slices.Max(bounds), slices.Max(a.counters[:])))
@@ -78,7 +82,7 @@ func (c *Client) advanceToBound(current, bound domain.Revision) {
 }
 
 func (a *allocation) recordBounds(index int, reply *allocateReply) {
-	if len(reply.Bounds) == len(a.readKeys) && reply.Counter > a.bounds[index].counter {
+	if len(reply.Bounds) == len(a.readKeys)+len(a.readTypes) && reply.Counter > a.bounds[index].counter {
 		if failpoint.IsEnabled("bound-of-earlier-reply") && a.bounds[index].counter > 0 {
 			reply.Bounds = a.bounds[index].values
 		}
@@ -86,10 +90,10 @@ func (a *allocation) recordBounds(index int, reply *allocateReply) {
 	}
 }
 
-// selectBounds returns the bound of each read key. Without a majority of reports that is current itself,
+// selectBounds returns the bound of each read key and type. Without a majority of reports that is current itself,
 // which is always true.
 func (a *allocation) selectBounds(current domain.Revision) []domain.Revision {
-	majority, bounds := getMajority(a.memberCount), make([]domain.Revision, len(a.readKeys))
+	majority, bounds := getMajority(a.memberCount), make([]domain.Revision, len(a.readKeys)+len(a.readTypes))
 	candidates := make([]domain.Revision, 0, cluster.MaxSequencerMembers)
 	for keyIndex := range bounds {
 		candidates = candidates[:0]

@@ -22,12 +22,20 @@ import (
 type Claim struct {
 	Shard domain.ShardID
 	Term  uint64
+	// If HasTypeList is set, the revisions go only to writes of Types, and otherwise they may change any key of the shard
+	// or its ownership. An encoding without these fields therefore declares everything; see ReadShardBounds.
+	HasTypeList bool      `since:"6"`
+	Types       []KeyHash `since:"6"`
 }
 
 // Code implements codec.Coder.
 func (m *Claim) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Shard)
 	codec.CodeInt(c, &m.Term)
+	if c.HasVersion(codec.Version6) {
+		c.CodeBool(&m.HasTypeList)
+		codec.CodeList(c, &m.Types, (*KeyHash).Code)
+	}
 }
 
 // incarnation identifies one start of one member in one epoch. It is never zero.

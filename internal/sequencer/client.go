@@ -214,7 +214,7 @@ func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
 func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 	request := &allocateRequest{
 		Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime(),
-		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound,
+		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound, ReadTypes: a.readTypes,
 	}
 	answered := a.offered
 	if a.chosen != 0 {

@@ -12,7 +12,8 @@
 // Counters survive restarts through a ceiling in the catalog: no counter exceeds it, and a
 // restarted member continues from it. A change of the members is a new epoch; see ChangeEpochs.
 //
-// Members also keep a bound for each key, with which any replica can serve a read; see ReadBounds.
+// Members also keep a bound for each key, with which any replica can serve a read; see ReadBounds. With those
+// of each shard's types, a watch passes a shard without asking it; see ReadShardBounds.
 //
 // Everything in this package belongs to the node's event loop.
 package sequencer

@@ -62,7 +62,8 @@ type Member struct {
 	stoppedEpoch uint64
 
 	// terms holds the highest term that each shard's leaders have claimed.
-	terms map[domain.ShardID]uint64
+	terms       map[domain.ShardID]uint64
+	shardBounds shardBoundTable
 
 	load loadMeter
 }
@@ -146,7 +147,10 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 			m.bounds.raiseBound(key, request.Floor)
 		}
 		m.bounds.minBound = max(m.bounds.minBound, request.MinBound)
-		reply.Bounds = m.bounds.listBounds(request.ReadKeys)
+		if request.Count > 0 {
+			m.shardBounds.raiseBounds(request.Claims, request.Floor)
+		}
+		reply.Bounds = m.shardBounds.appendBounds(m.bounds.listBounds(request.ReadKeys), request.ReadTypes, m.bounds.minBound)
 	}
 	m.load.addOperations(m.loop.GetTime(), caller.Node, request.Count+int64(len(request.ReadKeys)))
 	reply.setLoad(m.load.last)

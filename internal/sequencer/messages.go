@@ -30,6 +30,8 @@ type allocateRequest struct {
 	// The member raises the bounds of WrittenKeys to Floor and all bounds to MinBound. It reports those of ReadKeys.
 	WrittenKeys, ReadKeys []KeyHash
 	MinBound              domain.Revision
+	// The bounds of ReadTypes follow those of ReadKeys in the reply.
+	ReadTypes []ShardType `since:"6"`
 }
 
 // Code implements codec.Coder.
@@ -45,6 +47,9 @@ func (m *allocateRequest) Code(c *codec.Codec) {
 		codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
 		codec.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
 		codec.CodeInt(c, &m.MinBound)
+	}
+	if c.HasVersion(codec.Version6) {
+		codec.CodeList(c, &m.ReadTypes, (*ShardType).Code)
 	}
 }
 
@@ -63,7 +68,7 @@ type allocateReply struct {
 	Interval time.Duration
 	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
 	Attester incarnation
-	// Bounds has an element for each read key, or none if the epoch has no bounds.
+	// Bounds has an element for each read key and type, or none if the epoch has no bounds.
 	Bounds []domain.Revision
 	// OperationRate is load.OperationRate.
 	OperationRate int64

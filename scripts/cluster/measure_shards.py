@@ -113,7 +113,7 @@ def measure_load(options: argparse.Namespace, bench_arguments: list[str], nodes:
         next(line for line in generator.stdout if "starting the load" in line)
         time.sleep(WARMUP_SECONDS)
         rates = measure_rates(nodes, options.seconds - 1)
-        print("".join(line for line in generator.stdout if True), end="")
+        print("".join(line for line in generator.stdout if re.match("read |write|check", line)), end="")
     for role, columns in sorted(rates.items()):
         print(role, *(f"{column}={rate:.0f}" for column, rate in columns.items() if rate >= 1))
     print(f"{rates['all']['millicores'] * 1000 / options.rate:.0f} CPU-µs per operation, exit {generator.returncode}")

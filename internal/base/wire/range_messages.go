@@ -219,6 +219,9 @@ type Subscribe struct {
 	// CachedFrom, if positive, lets the replica omit a previous version that this subscription has carried, if its
 	// revision is at least CachedFrom. See OmitPrevious.
 	CachedFrom domain.Revision
+	// IsMerged requests an update after every entry with a write to the type of Span, also without an event. If Span
+	// is not inside one type, every write counts.
+	IsMerged bool `since:"6"`
 }
 
 // Code implements codec.Coder.
@@ -231,6 +234,9 @@ func (m *Subscribe) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsOptional)
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.CachedFrom)
+	}
+	if c.HasVersion(codec.Version6) {
+		c.CodeBool(&m.IsMerged)
 	}
 }
 
@@ -262,6 +268,9 @@ type FeedUpdate struct {
 	After   domain.Revision
 	Through domain.Revision
 	Events  []domain.Event
+	// Closed is zero, or a closed revision of the replica that is at most Through and inside no round's writes. The shard
+	// then owned the span and had not prepared to move it. Package watch compares it with the sequencer's bounds.
+	Closed domain.Revision `since:"6"`
 }
 
 // OmitPrevious removes the key and the value of the previous version, which must be live, from an event of a FeedUpdate.
@@ -279,6 +288,9 @@ func (m *FeedUpdate) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.After)
 	codec.CodeInt(c, &m.Through)
 	codec.CodeList(c, &m.Events, (*domain.Event).Code)
+	if c.HasVersion(codec.Version6) {
+		codec.CodeInt(c, &m.Closed)
+	}
 }
 
 // GetKind implements Message.

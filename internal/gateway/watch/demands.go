@@ -41,8 +41,12 @@ func newDemandQueue(loop *eventloop.Loop) *demandQueue {
 // raiseDemand asks the shard to close revision, which the sequencer must already have reached.
 func (f *feed) raiseDemand(revision domain.Revision) {
 	if revision > f.demand {
+		if f.usesBounds() && f.demand <= f.through && !f.isContinuous {
+			f.lastAdvanceTime = f.hub.loop.GetTime()
+		}
 		f.demand = revision
 		f.recentDemandCount++
+		f.hub.bounds.addFeed(f)
 		f.hub.demands.addFeed(f)
 	}
 }
@@ -50,6 +54,13 @@ func (f *feed) raiseDemand(revision domain.Revision) {
 // hasUnsentDemand is false while another demand is outstanding.
 func (f *feed) hasUnsentDemand() bool {
 	return f.node != 0 && f.demand > f.through && f.sentDemand <= f.through
+}
+
+func (f *feed) getDemandDelay(tickInterval time.Duration) time.Duration {
+	if f.usesBounds() {
+		return minBoundTimeout + boundTimeoutTickCount*tickInterval
+	}
+	return minDemandInterval + 2*tickInterval
 }
 
 func (q *demandQueue) addFeed(f *feed) {
@@ -67,7 +78,7 @@ func (q *demandQueue) sendDemands() {
 	nodes := nodeSet{}
 	q.feeds = slices.DeleteFunc(q.feeds, func(f *feed) bool {
 		if f.hasUnsentDemand() {
-			if now < f.lastAdvanceTime+minDemandInterval+2*tickInterval || !nodes.tryAdd(f.node) {
+			if now < f.lastAdvanceTime+f.getDemandDelay(tickInterval) || !nodes.tryAdd(f.node) {
 				return false
 			}
 			f.sentDemand, f.lastDemandTime = f.demand, now
@@ -92,8 +103,19 @@ func (s nodeSet) tryAdd(node domain.NodeID) bool {
 	return s[node]
 }
 
-// allowsContinuousFeeds reports whether the feeds with frequent demands are on few enough nodes.
+// allowsContinuousFeeds reports whether the feeds with frequent demands are on few enough nodes, and few of them could use bounds.
 func (h *Hub) allowsContinuousFeeds() bool {
-	nodes := nodeSet{}
-	return !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.recentDemandCount >= continuousDemandCount && !nodes.tryAdd(f.node) })
+	nodes, remainingCount := nodeSet{}, h.loop.Tuning.Watches.MaxContinuousFeedCount
+	for _, f := range h.feeds {
+		if f.recentDemandCount < continuousDemandCount {
+			continue
+		}
+		if f.usesBounds() {
+			remainingCount--
+		}
+		if remainingCount < 0 || !nodes.tryAdd(f.node) {
+			return false
+		}
+	}
+	return true
 }

@@ -79,8 +79,8 @@ type feed struct {
 	// hasRecentEvents and recentDemandCount cover the time since the last checkActivity.
 	hasRecentEvents   bool
 	recentDemandCount int
-	// isContinuous is the value of Subscribe.IsContinuous. Such a feed sends no demand until
-	// shortly after lastAdvanceTime, when through last rose without one.
+	// isContinuous is the value of Subscribe.IsContinuous. Such a feed, and one that uses bounds, sends no demand until
+	// shortly after lastAdvanceTime, when through last rose without one or the feed began to wait for a bound.
 	isContinuous    bool
 	lastAdvanceTime time.Duration
 
@@ -88,6 +88,7 @@ type feed struct {
 	// At most one demand is outstanding.
 	demand, sentDemand domain.Revision
 	isDemandQueued     bool
+	feedBounds
 
 	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
 	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
@@ -208,7 +209,7 @@ func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.NotifyOverPath(f.node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
-		CachedFrom: f.values.from,
+		CachedFrom: f.values.from, IsMerged: f.isMerged,
 	})
 }
 
@@ -218,7 +219,7 @@ func (f *feed) unsubscribe() {
 		f.endSubscription(f.node, f.id)
 	}
 	f.cancelSourceSwitch()
-	f.id, f.node, f.isHealthy = 0, 0, false
+	f.id, f.node, f.isHealthy, f.closed = 0, 0, false, 0
 	f.retryTimer.Stop()
 }
 
@@ -275,9 +276,6 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 		f.nextSourceSwitchTime = 0
 	}
 	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
-	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
-		f.lastAdvanceTime = f.lastUpdateTime
-	}
 	events := update.Events
 	for len(events) > 0 && events[0].Current.ModRevision <= f.through {
 		events = events[1:]
@@ -293,7 +291,18 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 		f.addGap(update.After, update.After)
 	}
 	f.publishEvents(events)
-	f.through = max(f.through, update.Through)
+	f.closed = max(f.closed, update.Closed)
+	f.advanceTo(max(update.Through, f.findBoundRevision()))
+	h.limitCachedValues()
+}
+
+// advanceTo requires that the sources have all events or gaps through revision, and wakes the waiting ones.
+func (f *feed) advanceTo(revision domain.Revision) {
+	h := f.hub
+	if (f.isContinuous || f.usesBounds()) && f.sentDemand <= f.through && revision > f.through {
+		f.lastAdvanceTime = h.loop.GetTime()
+	}
+	f.through = max(f.through, revision)
 	for _, s := range f.waiters {
 		s.isWaiting = false
 		h.markChanged(s.topic)
@@ -301,8 +310,8 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	clear(f.waiters)
 	f.waiters = f.waiters[:0]
 	f.tryFinishSourceSwitch()
+	h.bounds.addFeed(f)
 	h.demands.addFeed(f)
-	h.limitCachedValues()
 }
 
 // addGap reports that the events up to through are lost, and the cached values up to missing.

@@ -12,6 +12,21 @@
 //     events; topicState, admission and the retention limits decide only where they come from, and when.
 //   - A Stream carries the responses of many watchers to one client, under flow control.
 //
+// A topic releases an event once all its feeds have reached that revision. A lagging feed reaches it through a demand,
+// which costs its shard a round, or through one sequencer read for all feeds. That read returns the current revision R
+// and a bound B for the feed's shard and type. If an update of the feed has reported a closed revision C above B, the
+// feed advances to R, because its span has no event in (C, R]:
+//
+//   - No write of the shard. Its round has declared the type, so that round's base is at most B. A replica's closed
+//     revision moves from at most the base directly past the round's writes. They are therefore at or below C.
+//   - No write of another shard. That follows a fence at some revision F, at most R. A round with a step declares all types,
+//     so its base is at most B. That base is at or above the revision P at which the shard prepared the move. So C is above P, and the
+//     replica has applied the preparation. But it reports no C from there until the move has ended, nor for a span that it has lost.
+//   - No version that bypasses rounds. An import raises all bounds, and a recovery starts an epoch that does.
+//
+// Otherwise a round is in flight, and the feed keeps R and B until the replica reports it; see wire.Subscribe.IsMerged. A feed
+// that does not advance in time sends a demand after all.
+//
 // Everything belongs to the event loop, except that the responses given to a Sink are immutable
 // and may be encoded on any goroutine.
 package watch
@@ -70,6 +85,8 @@ type Options struct {
 	// GetListRate returns the bytes per second at which a client has just consumed a list of span at revision,
 	// or zero. By default it returns zero.
 	GetListRate func(span keyspace.Span, revision domain.Revision) float64
+	// Bounds lets a watch of several shards advance without a demand to each. By default it sends those demands.
+	Bounds BoundReader
 	// ProgressInterval is the period of progress responses to idle watches that requested
 	// progress_notify. The default is 5 seconds.
 	ProgressInterval time.Duration
@@ -136,6 +153,7 @@ type Hub struct {
 	feedIndex     keyspace.SpanIndex[*feed]
 	lastFeedID    uint64
 	demands       *demandQueue
+	bounds        *boundQueue
 	failoverTimer *eventloop.Timer
 
 	changedTopics []*topic
@@ -183,7 +201,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
-	h.fetcher = NewRevisionFetcher(revisions)
+	h.fetcher, h.bounds = NewRevisionFetcher(revisions), newBoundQueue(h)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {

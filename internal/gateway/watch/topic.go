@@ -151,6 +151,9 @@ func (t *topic) awaitSources() {
 		case s.feed == nil:
 			s.requireHistory(t.GetTarget())
 		case s.GetEnd() < t.GetTarget():
+			if len(t.sources) > 1 {
+				s.feed.markMerged()
+			}
 			s.feed.raiseDemand(t.GetTarget())
 			s.awaitUpdate()
 		case s.feed.isContinuous && len(t.sources) > 1:

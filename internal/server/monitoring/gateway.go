@@ -29,6 +29,7 @@ func writeWatches(w writer, watches watch.Statistics, lag watch.Lag) {
 	w.writeGauge("watch_unread_bytes", "Size of the watch responses that clients have not read.", float64(watches.UnreadBytes))
 	w.writeCounter("watch_events_total", "Events sent to watches.", watches.DeliveredEvents)
 	w.writeCounter("watches_expired_total", "Watches ended because their history was compacted.", watches.ExpiredWatches)
+	w.writeCounter("watch_demands_total", "Requests to a shard to close a revision for a watch.", watches.Demands)
 	w.writeCounter("watch_history_reads_total", "Reads of stored history for watches that are behind.", watches.HistoryReads)
 	w.writeCounter("watch_history_events_total", "Events that those reads returned.", watches.HistoryEvents)
 	w.writeCounter("watch_feed_gaps_total", "Times that a feed has missed events.", watches.FeedGaps)
