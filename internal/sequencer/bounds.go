@@ -36,20 +36,40 @@ func (h *KeyHash) Code(c *codec.Codec) { codec.CodeInt(c, h) }
 // ReadBounds reads the current revision as Allocate(0) does, and a bound for each of keys. A replica that
 // has closed a revision above the bound has every change of the key through the current revision.
 //
-// The call uses no relay and waits for no other call. Callers combine the keys of a tick.
+// The call uses no relay and waits for no tick. The calls of one batch of events share a request.
 func (c *Client) ReadBounds(keys []KeyHash, done func(current domain.Revision, bounds []domain.Revision)) {
-	c.startBoundRead(&allocation{readKeys: keys}, done)
+	c.boundReads = append(c.boundReads, boundRead{keys: keys, done: done})
+	c.triggerBoundRead()
 }
 
-func (c *Client) startBoundRead(a *allocation, done func(current domain.Revision, bounds []domain.Revision)) {
+// boundRead is one call of ReadBounds or ReadShardBounds. It has either keys or types.
+type boundRead struct {
+	keys  []KeyHash
+	types []ShardType
+	done  func(current domain.Revision, bounds []domain.Revision)
+}
+
+func (c *Client) startBoundRead() {
 	for _, earlier := range c.active {
 		c.shortenHedgeDelay(earlier)
 	}
-	a.floor = c.knownRevision
+	a, reads := &allocation{floor: c.knownRevision}, c.boundReads
+	c.boundReads = nil
+	for _, read := range reads {
+		a.readKeys, a.readTypes = append(a.readKeys, read.keys...), append(a.readTypes, read.types...)
+	}
 	a.waiters = []waiter{{done: func(result Range) {
 		bounds := a.selectBounds(result.Last)
 		c.advanceToBound(result.Last, min(slices.Max(bounds), slices.Max(a.counters[:])))
-		done(result.Last, bounds)
+		keyBounds, typeBounds := bounds[:len(a.readKeys)], bounds[len(a.readKeys):]
+		for _, read := range reads {
+			if len(read.types) > 0 {
+				read.done(result.Last, typeBounds[:len(read.types)])
+			} else {
+				read.done(result.Last, keyBounds[:len(read.keys)])
+			}
+			keyBounds, typeBounds = keyBounds[len(read.keys):], typeBounds[len(read.types):]
+		}
 	}}}
 	c.startAllocation(a)
 }

@@ -69,6 +69,9 @@ type Client struct {
 	triggerStart, triggerStartInTick func()
 	isDue                            bool
 	tick                             tickController
+	// boundReads wait for triggerBoundRead.
+	boundReads       []boundRead
+	triggerBoundRead func()
 	// collecting is the shared allocation that has not chosen its offer yet, or nil.
 	collecting *allocation
 	// active holds the incomplete allocations, oldest first.
@@ -86,7 +89,7 @@ type Client struct {
 func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	// A random origin keeps replies to an earlier process from matching new allocations.
 	c := &Client{loop: loop, tick: tickController{loop: loop}, lastAllocationID: loop.Random.Uint64() >> 9}
-	c.triggerStart = loop.NewTrigger(c.startSharedAllocation)
+	c.triggerStart, c.triggerBoundRead = loop.NewTrigger(c.startSharedAllocation), loop.NewTrigger(c.startBoundRead)
 	// The second deferral lets all rounds of the tick join.
 	c.triggerStartInTick = loop.NewTickTrigger(c.triggerStart)
 	eventloop.Handle(loop, c.handleReply)

@@ -32,7 +32,8 @@ func (m *ShardType) Code(c *codec.Codec) {
 
 // ReadShardBounds is ReadBounds for the types of shards. It requires codec.Version6, and does not count as load.
 func (c *Client) ReadShardBounds(types []ShardType, done func(current domain.Revision, bounds []domain.Revision)) {
-	c.startBoundRead(&allocation{readTypes: types}, done)
+	c.boundReads = append(c.boundReads, boundRead{types: types, done: done})
+	c.triggerBoundRead()
 }
 
 // shardBoundTable holds a member's bound of every ShardType. A bound never decreases. The zero value is empty.
