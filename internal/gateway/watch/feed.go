@@ -28,7 +28,7 @@ const (
 	maxFeedOverlapCount = 4
 	// feedOverheadBytes approximates the memory that a feed takes of its replica, apart from its span.
 	feedOverheadBytes = 1 << 10
-	// Once Hub.feedBytes reaches typeFeedThresholdBytes, a new feed covers its part of a type.
+	// Once the cost of all feeds reaches typeFeedThresholdBytes, a new feed covers its part of a type.
 	// From routeFeedThresholdBytes, it covers its whole route. That bounds the memory of the replicas.
 	typeFeedThresholdBytes  = 8 << 20
 	routeFeedThresholdBytes = 2 * typeFeedThresholdBytes
@@ -115,7 +115,8 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 	if f == nil {
 		f = &feed{hub: h, route: h.selectFeedRoute(route), values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
 		f.indexEntry, f.isWidened = h.feedIndex.Insert(f.route.Span, f), f.route != route
-		h.feeds, h.feedBytes = append(h.feeds, f), h.feedBytes+f.getCost()
+		h.feeds = append(h.feeds, f)
+		h.watchMemory.feeds.Add(f.getCost())
 		f.subscribe()
 	}
 	return f
@@ -123,11 +124,12 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 
 // selectFeedRoute returns the route of a new feed that covers route.
 func (h *Hub) selectFeedRoute(route keyspace.Route) keyspace.Route {
-	if h.feedBytes >= routeFeedThresholdBytes {
+	feedBytes := h.watchMemory.feeds.GetUsed()
+	if feedBytes >= routeFeedThresholdBytes {
 		return h.widenRoute(route, "")
 	}
 	scope := h.state.GetLayout().FindSpanScope(route.Span)
-	if h.feedBytes >= typeFeedThresholdBytes && scope.Type != "" {
+	if feedBytes >= typeFeedThresholdBytes && scope.Type != "" {
 		return h.widenRoute(route, scope.Type)
 	}
 	if h.feedIndex.CountOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
@@ -159,14 +161,16 @@ func (f *feed) shouldBeReplaced(now time.Duration) bool {
 	return false
 }
 
-func (f *feed) getCost() int { return feedOverheadBytes + len(f.route.Start) + len(f.route.End) }
+func (f *feed) getCost() int64 {
+	return int64(feedOverheadBytes + len(f.route.Start) + len(f.route.End))
+}
 
 func (f *feed) close() {
 	if !f.isClosed {
 		f.isClosed = true
 		f.unsubscribe()
 		f.hub.feedIndex.Remove(f.indexEntry)
-		f.hub.feedBytes -= f.getCost()
+		f.hub.watchMemory.feeds.Add(-f.getCost())
 		f.hub.cachedValues.Add(-f.values.size)
 		f.values = valueCache{}
 	}

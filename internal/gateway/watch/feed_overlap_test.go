@@ -130,6 +130,6 @@ func TestDisjointWatchesShareFeedsAboveTheMemoryLimit(t *testing.T) {
 		c.requireComplete()
 		require.Len(t, m.hub.feeds, 2, format)
 		require.Equal(t, otherSpan, m.hub.feedIndex.AppendMatches(nil, otherSpan.Start)[0].route.Span)
-		require.Equal(t, m.hub.feeds[0].getCost()+m.hub.feeds[1].getCost(), m.hub.feedBytes)
+		require.Equal(t, m.hub.feeds[0].getCost()+m.hub.feeds[1].getCost(), m.hub.watchMemory.feeds.GetUsed())
 	}
 }

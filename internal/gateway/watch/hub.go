@@ -71,7 +71,7 @@ type RevisionSource interface {
 // Options configure a Hub. A zero field selects its default.
 type Options struct {
 	// MaxWatches limits the watches of all streams together. One with long keys counts several
-	// times. The default is 100,000.
+	// times, and one of a single key half. The default is 100,000.
 	MaxWatches int
 	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
 	Memory *flowcontrol.Budget
@@ -146,8 +146,6 @@ type Hub struct {
 	topicsBySpan map[keyspace.Span][]*topic
 	admission    *admission
 	feeds        []*feed
-	// feedBytes is the sum of getCost over the open feeds.
-	feedBytes int
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
 	feedIndex     keyspace.SpanIndex[*feed]
@@ -221,7 +219,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 // GetStatistics returns the current gauges and counters.
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
-	statistics.Streams, statistics.MaxWatches, statistics.UnreadBytes = h.streams.Len(), h.options.MaxWatches, h.unread.GetUsed()
+	statistics.Streams, statistics.MaxWatches, statistics.UnreadBytes = h.streams.Len(), h.getWatchLimit(), h.unread.GetUsed()
 	statistics.BufferedBytes, statistics.UnmergedBytes, statistics.CachedBytes = h.events.Logs.GetUsed(), h.events.Unmerged.GetUsed(), h.cachedValues.GetUsed()
 	for _, f := range h.feeds {
 		if f.id != 0 {

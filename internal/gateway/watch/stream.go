@@ -193,7 +193,7 @@ func (s *Stream) findRefusalReason(request Request) string {
 	case request.ID < 0 || request.StartRevision < 0:
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
 	case !s.hub.watchMemory.hasHeadroom(s.findOwner(request), request.getCost()):
-		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
+		return s.describeWatchLimit()
 	case s.hub.admission.shouldRefuseSpan(request.Span):
 		return "kshard: the gateway has reached its limit of watches on ranges with many parts; raise its --memory-limit or add gateways"
 	}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -104,4 +105,17 @@ func TestWatchLimitOfOneNamespaceLeavesWatchesForOthers(t *testing.T) {
 	m.RunFor(settleTime)
 	require.False(t, other.isCanceled)
 	require.Equal(t, maxWatches+1, m.hub.GetStatistics().Watches)
+}
+
+func TestOneStreamHoldsTwiceAsManyWatchesOfSingleKeys(t *testing.T) {
+	const maxWatches = 64
+	m := newModel(t, 1, Options{MaxWatches: maxWatches})
+	c := m.openClient()
+	for index := range 2*maxWatches + 1 {
+		c.create(Request{Span: keyspace.NewKeySpan(fmt.Sprint(getNamespacePrefix(1), index)), StartRevision: 1})
+	}
+	m.RunFor(settleTime)
+	statistics := m.hub.GetStatistics()
+	require.Equal(t, []int{2 * maxWatches, 2 * maxWatches}, []int{statistics.Watches, statistics.MaxWatches})
+	require.Contains(t, c.watches[2*maxWatches].cancelReason, "limit of 128 watches; raise its --memory-limit or add API servers")
 }
