@@ -60,6 +60,12 @@ var hazards = []hazard{
 	{name: "leader-declares-no-namespace", fault: "lagging replicas"},
 	{name: "leader-declares-no-type", fault: "lagging replicas"},
 
+	// Bounds of watches.
+	{name: "feed-closed-at-bound", fault: "lagging replicas"},
+	{name: "feed-reports-closed-inside-round"},
+	{name: "move-step-raises-no-bound"},
+	{name: "prepared-source-reports-closed"},
+
 	// The tail of the log.
 	{name: "damaged-tail-counts-as-torn", fault: "damaged log tail", prerequisite: "commit-without-attestation"},
 	{name: "torn-tail-counts-as-damaged", fault: "torn log writes with a dead node"},
