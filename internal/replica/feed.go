@@ -41,8 +41,8 @@ type feed struct {
 	sentBytes int
 	// congestedTickCount is the number of consecutive ticks at which the feed was busy on a congested connection.
 	congestedTickCount int
-	// isContinuous, isOptional and isMerged are the fields of wire.Subscribe.
-	isContinuous, isOptional, isMerged bool
+	// isOptional and isMerged are the fields of wire.Subscribe.
+	isOptional, isMerged bool
 	// typePrefix is that of span, if the feed is merged and inside one type.
 	typePrefix string
 	// isPending is true if the feed is in pendingFeeds and has been sent nothing since it was added.
@@ -78,7 +78,7 @@ type feedSet struct {
 	feedIndex    keyspace.SpanIndex[*feed]
 	pendingFeeds []*feed
 	mergedFeeds  []*feed
-	// demandingFeeds holds the feeds that have a demand or are continuous.
+	// demandingFeeds holds the feeds that have a demand.
 	demandingFeeds []*feed
 	// sentBytes counts the stored bytes of events since the last tick. sendRate is their smoothed
 	// rate per second.
@@ -92,12 +92,6 @@ type feedSet struct {
 
 // getFeedRevision returns the revision through which the feeds have been given all events.
 func (s *feedSet) getFeedRevision() domain.Revision { return max(*s.closed, s.precedingRevision) }
-
-// needsEveryRound reports whether a busy watch of several shards waits for this one. A round in each tick then
-// shares its packets with those of other shards, and saves the round trip of a demand.
-func (s *feedSet) needsEveryRound() bool {
-	return s.loop.GetTickInterval() > 0 && slices.ContainsFunc(s.demandingFeeds, func(f *feed) bool { return f.isContinuous })
-}
 
 func (s *feedSet) addFeed(subscriber eventloop.Caller, key feedKey, span keyspace.Span) *feed {
 	f := &feed{feedKey: key, subscriber: subscriber, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
@@ -115,7 +109,7 @@ func (s *feedSet) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsub
 
 // removeFeed leaves f in the ordered slices, which drop ended feeds when they are next visited.
 func (s *feedSet) removeFeed(f *feed) {
-	f.isEnded, f.events, f.demand, f.isContinuous, f.isPending = true, nil, 0, false, false
+	f.isEnded, f.events, f.demand, f.isPending = true, nil, 0, false
 	delete(s.feeds, f.feedKey)
 	s.feedIndex.Remove(f.indexEntry)
 	s.hasFeeds.Store(len(s.feeds) > 0)
@@ -212,13 +206,13 @@ func (s *feedSet) flushFeeds() {
 	}
 	s.pendingFeeds = s.pendingFeeds[:0]
 	s.demandingFeeds = slices.DeleteFunc(s.demandingFeeds, func(f *feed) bool {
-		if f.through < s.getFeedRevision() && (f.isContinuous || f.through < f.demand) {
+		if f.through < min(s.getFeedRevision(), f.demand) {
 			s.sendUpdate(f, s.getFeedRevision())
 		}
 		if f.demand <= f.through {
 			f.demand = 0
 		}
-		f.isDemanding = f.demand > 0 || f.isContinuous
+		f.isDemanding = f.demand > 0
 		return !f.isDemanding
 	})
 }

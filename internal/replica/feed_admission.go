@@ -75,17 +75,16 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		r.sendUpdate(f, r.getFeedRevision())
 	}
 	f.subscriber = caller
-	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
+	f.renewTime, f.cachedFrom = r.loop.GetTime(), max(f.cachedFrom, request.CachedFrom)
 	if request.IsMerged && !f.isMerged {
 		f.isMerged, f.typePrefix, r.mergedFeeds = true, r.layout.FindSpanScope(f.span).Type, append(r.mergedFeeds, f)
 		r.sendUpdate(f, r.getFeedRevision()) // Earlier writes without an event were not reported.
 	}
-	hasNewDemand := request.Demand > max(f.through, f.demand)
-	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
-		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
-	}
-	if !hasNewDemand {
+	if request.Demand <= max(f.through, f.demand) {
 		return
+	}
+	if !f.isDemanding {
+		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
 	}
 	if f.demand = request.Demand; f.demand > r.getFeedRevision() {
 		r.demandRevision(f.demand)

@@ -72,16 +72,42 @@ func TestFollowerThatReceivesNoEntriesEndsItsFeedsUntilItCatchesUp(t *testing.T)
 	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 2))
 }
 
-func TestContinuousFeedFollowsRoundsWithoutEvents(t *testing.T) {
+func TestMergedFeedReportsOnlyTheWritesOfItsType(t *testing.T) {
 	c := startCluster(t)
-	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsContinuous: true}))
-	for range 20 {
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsMerged: true}))
+	writeKey := func(key string, compares ...wire.Compare) domain.Revision {
 		request := c.newPutRequest()
-		request.Key = "/registry/nodes/test"
+		request.Key, request.Value, request.Compares = key, payload.AddChecksum(key, nil), compares
 		revision := c.callNode(c.leader, request).(*wire.WriteReply).Revision
 		c.RunFor(10 * time.Millisecond)
-		require.GreaterOrEqual(t, c.getLastUpdate().Through, revision)
+		return revision
 	}
+	unreportedCount := 0
+	for range 20 {
+		revision := writeKey(testKey, wire.Compare{Field: wire.CompareModRevision, Operand: -1})
+		require.GreaterOrEqual(t, c.getLastUpdate().Closed, revision)
+		require.Empty(t, c.getLastUpdate().Events)
+		if writeKey("/registry/nodes/test") > c.getLastUpdate().Through {
+			unreportedCount++
+		}
+	}
+	require.Greater(t, unreportedCount, 15, "only heartbeats may report the writes of another type")
+}
+
+// The fence may share a round with writes, so a closed revision above that round's base would not show that the span is unfenced.
+func TestPreparedSourceReportsNoClosedRevision(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.openFeed(c.followers[0], 1))
+	readClosed := func() domain.Revision {
+		revision := c.putKey()
+		c.waitUntil("the feed has the write", func() bool { return c.getLastUpdate().Through >= revision })
+		return c.getLastUpdate().Closed
+	}
+	require.Positive(t, readClosed())
+	c.runMoveStep(wire.StepPrepare)
+	require.Zero(t, readClosed())
+	c.runMoveStep(wire.StepAbort)
+	require.Positive(t, readClosed())
 }
 
 func TestBusyReplicaShedsOnlyOptionalFeedsAtFirst(t *testing.T) {

@@ -74,7 +74,6 @@ type round struct {
 // roundLeader is what a roundPipeline sees of its leader: the handling of single requests.
 type roundLeader interface {
 	prefetchPreviousValue(key string)
-	needsEveryRound() bool
 	getLayout() keyspace.Layout
 	refuseAlteredWrites(attempts []*attempt) []*attempt
 	finishAttempt(finished *attempt, reply *wire.WriteReply)
@@ -153,8 +152,7 @@ func (p *roundPipeline) canStartRound() bool {
 		return false
 	}
 	return (!failpoint.IsEnabled("first-round-writes") && !p.hasClaimedTerm) || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
-		p.demanded > max(p.allocated, *p.closed) || (len(p.rounds) <= 1 && p.leader.needsEveryRound()) ||
-		(len(p.queued.writes) > 0 && p.proposals.hasCapacity())
+		p.demanded > max(p.allocated, *p.closed) || (len(p.queued.writes) > 0 && p.proposals.hasCapacity())
 }
 
 func (p *roundPipeline) requestRound() {

@@ -8,11 +8,8 @@ type Watches struct {
 	StreamWindowBytes int64
 	// TurnBytes bounds a response while watchers wait for the window, except for its last revision.
 	TurnBytes int64
-	// MaxContinuousFeedCount is the number of a gateway's feeds that may make their shards run a round in each tick,
-	// although the sequencer's bounds would advance them.
-	MaxContinuousFeedCount int
 }
 
 func drawWatches(random *rand.Rand) Watches {
-	return Watches{StreamWindowBytes: drawValue[int64](random, 8<<20, 512), TurnBytes: drawValue[int64](random, 64<<10, 1), MaxContinuousFeedCount: 0}
+	return Watches{StreamWindowBytes: drawValue[int64](random, 8<<20, 512), TurnBytes: drawValue[int64](random, 64<<10, 1)}
 }

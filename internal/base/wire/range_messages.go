@@ -211,7 +211,7 @@ type Subscribe struct {
 	// Demand requests an update with Through at or above this revision, which the sequencer must
 	// already have reached. The replica remembers the highest demand.
 	Demand domain.Revision
-	// IsContinuous requests an update whenever the replica's closed revision rises.
+	// IsContinuous is ignored. A gateway of v0.5.0 that sets it still sends its demands.
 	IsContinuous bool
 	// IsOptional, in the message that opens the feed, states that another replica can serve it. A
 	// replica that sends too many events refuses or ends such a feed with StatusBusy.

@@ -40,9 +40,16 @@ type feedBounds struct {
 	// readDemand is feed.demand at the start of the last read of the bound.
 	readDemand    domain.Revision
 	isBoundQueued bool
+	// lastAdvanceTime is when feed.through last rose, or the feed began to lag.
+	lastAdvanceTime time.Duration
 }
 
 func (f *feed) usesBounds() bool { return f.isMerged && f.closed > 0 && f.hub.bounds.reader != nil }
+
+// awaitsBound reports whether a demand would be premature.
+func (f *feed) awaitsBound(now time.Duration) bool {
+	return f.usesBounds() && now < f.lastAdvanceTime+minBoundTimeout+boundTimeoutTickCount*f.hub.loop.GetTickInterval()
+}
 
 // markMerged makes the replica report the rounds that raise the feed's bound without an event.
 func (f *feed) markMerged() {

@@ -8,20 +8,17 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-// An event of a topic that spans several shards makes all others report their progress. Reports of
+// Without bounds, an event of a topic that spans several shards makes all others report their progress. Reports of
 // different nodes share no packets, so a busy topic on hundreds of nodes would fill the gateway's link.
 // journal/congestion.md has the measurements.
 const (
 	// minDemandInterval bounds the rounds that one busy shard causes on the idle shards of the same watch, while
 	// the loop has no longer tick.
 	minDemandInterval = 5 * time.Millisecond
-	// maxReportingNodeCount bounds the nodes that get demands in one tick, and those with continuous feeds.
+	// maxReportingNodeCount bounds the nodes that get demands in one tick.
 	maxReportingNodeCount = 16
 	// demandSpacing delays the next demands for each node that got one.
 	demandSpacing = 500 * time.Microsecond
-	// continuousDemandCount is the number of demands in a maintenance interval at which a feed asks
-	// for an update after every round instead. That takes about as many messages, and no round trip.
-	continuousDemandCount = 16
 )
 
 // demandQueue sends the demands of all feeds together, to their nodes in round-robin order.
@@ -41,7 +38,7 @@ func newDemandQueue(loop *eventloop.Loop) *demandQueue {
 // raiseDemand asks the shard to close revision, which the sequencer must already have reached.
 func (f *feed) raiseDemand(revision domain.Revision) {
 	if revision > f.demand {
-		if f.usesBounds() && f.demand <= f.through && !f.isContinuous {
+		if f.demand <= f.through {
 			f.lastAdvanceTime = f.hub.loop.GetTime()
 		}
 		f.demand = revision
@@ -54,13 +51,6 @@ func (f *feed) raiseDemand(revision domain.Revision) {
 // hasUnsentDemand is false while another demand is outstanding.
 func (f *feed) hasUnsentDemand() bool {
 	return f.node != 0 && f.demand > f.through && f.sentDemand <= f.through
-}
-
-func (f *feed) getDemandDelay(tickInterval time.Duration) time.Duration {
-	if f.usesBounds() {
-		return minBoundTimeout + boundTimeoutTickCount*tickInterval
-	}
-	return minDemandInterval + 2*tickInterval
 }
 
 func (q *demandQueue) addFeed(f *feed) {
@@ -78,7 +68,7 @@ func (q *demandQueue) sendDemands() {
 	nodes := nodeSet{}
 	q.feeds = slices.DeleteFunc(q.feeds, func(f *feed) bool {
 		if f.hasUnsentDemand() {
-			if now < f.lastAdvanceTime+f.getDemandDelay(tickInterval) || !nodes.tryAdd(f.node) {
+			if f.awaitsBound(now) || !nodes.tryAdd(f.node) {
 				return false
 			}
 			f.sentDemand, f.lastDemandTime = f.demand, now
@@ -101,21 +91,4 @@ func (s nodeSet) tryAdd(node domain.NodeID) bool {
 		s[node] = true
 	}
 	return s[node]
-}
-
-// allowsContinuousFeeds reports whether the feeds with frequent demands are on few enough nodes, and few of them could use bounds.
-func (h *Hub) allowsContinuousFeeds() bool {
-	nodes, remainingCount := nodeSet{}, h.loop.Tuning.Watches.MaxContinuousFeedCount
-	for _, f := range h.feeds {
-		if f.recentDemandCount < continuousDemandCount {
-			continue
-		}
-		if f.usesBounds() {
-			remainingCount--
-		}
-		if remainingCount < 0 || !nodes.tryAdd(f.node) {
-			return false
-		}
-	}
-	return true
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-func TestBusyTopicOnManyNodesReceivesABoundedRateOfUpdates(t *testing.T) {
+func newModelWithManyShards(t *testing.T) *model {
 	const firstShard, shardCount = 200, 60
 	m := newModel(t, 1, Options{})
 	for index := range domain.ShardID(shardCount) {
@@ -22,6 +22,40 @@ func TestBusyTopicOnManyNodesReceivesABoundedRateOfUpdates(t *testing.T) {
 		m.startShard(id)
 	}
 	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
+	return m
+}
+
+func TestBusyTopicSendsNoDemandsToShardsWithoutWrites(t *testing.T) {
+	m := newModelWithManyShards(t)
+	m.hub.bounds.reader = m
+	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	m.putEachMillisecond(2, 1, time.Second)
+	demandCount := m.hub.GetStatistics().Demands
+	m.putEachMillisecond(2, 1, time.Second)
+	m.putEachMillisecond(3, 1, time.Second)
+	require.Equal(t, demandCount, m.hub.GetStatistics().Demands)
+	require.Greater(t, w.eventCount, len(m.events)-10)
+}
+
+func TestBoundDelaysEventsBehindAnUnreportedWrite(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.hub.bounds.reader = m
+	c := m.openClient()
+	w := c.create(Request{Span: typeSpan, StartRevision: 1})
+	m.putEachMillisecond(2, 1, time.Second)
+	m.RunFor(settleTime)
+	m.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from%leaderNodeOffset != 3 }
+	m.put(3)
+	m.put(2)
+	m.RunFor(100 * time.Millisecond)
+	require.Equal(t, len(m.events)-2, w.eventCount)
+	m.Filter = nil
+	m.RunFor(time.Second)
+	c.requireComplete()
+}
+
+func TestBusyTopicOnManyNodesReceivesABoundedRateOfUpdates(t *testing.T) {
+	m := newModelWithManyShards(t)
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	m.putEachMillisecond(2, 1, time.Second)
 	updateCount := 0

@@ -79,10 +79,6 @@ type feed struct {
 	// hasRecentEvents and recentDemandCount cover the time since the last checkActivity.
 	hasRecentEvents   bool
 	recentDemandCount int
-	// isContinuous is the value of Subscribe.IsContinuous. Such a feed, and one that uses bounds, sends no demand until
-	// shortly after lastAdvanceTime, when through last rose without one or the feed began to wait for a bound.
-	isContinuous    bool
-	lastAdvanceTime time.Duration
 
 	// demand is the highest revision that a topic awaits, and sentDemand the highest one sent.
 	// At most one demand is outstanding.
@@ -212,8 +208,7 @@ func (f *feed) endSubscription(node domain.NodeID, id uint64) {
 func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.NotifyOverPath(f.node, &wire.Subscribe{
-		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
-		CachedFrom: f.values.from, IsMerged: f.isMerged,
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, CachedFrom: f.values.from, IsMerged: f.isMerged,
 	})
 }
 
@@ -253,12 +248,7 @@ func (f *feed) checkSubscription(now time.Duration) {
 }
 
 // checkActivity adapts the subscription to the events and demands since the last call.
-func (f *feed) checkActivity(now time.Duration, allowsContinuous bool) {
-	if isContinuous := f.recentDemandCount >= continuousDemandCount && allowsContinuous; isContinuous != f.isContinuous {
-		if f.isContinuous = isContinuous; f.node != 0 {
-			f.sendSubscribe()
-		}
-	}
+func (f *feed) checkActivity(now time.Duration) {
 	f.checkSourceSwitch(now, f.hasRecentEvents || f.recentDemandCount > 1)
 	f.hasRecentEvents, f.recentDemandCount = false, 0
 }
@@ -303,10 +293,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 // advanceTo requires that the sources have all events or gaps through revision, and wakes the waiting ones.
 func (f *feed) advanceTo(revision domain.Revision) {
 	h := f.hub
-	if (f.isContinuous || f.usesBounds()) && f.sentDemand <= f.through && revision > f.through {
-		f.lastAdvanceTime = h.loop.GetTime()
+	if revision > f.through {
+		f.through, f.lastAdvanceTime = revision, h.loop.GetTime()
 	}
-	f.through = max(f.through, revision)
 	for _, s := range f.waiters {
 		s.isWaiting = false
 		h.markChanged(s.topic)

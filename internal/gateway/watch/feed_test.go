@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -54,33 +53,6 @@ func TestUnreachableLeaderDelaysNoEvent(t *testing.T) {
 		m.RunFor(settleTime)
 		require.Equal(t, index+1, w.eventCount)
 	}
-}
-
-func TestBusyTopicSendsNoDemandsToAShardThatRunsRounds(t *testing.T) {
-	m := newModel(t, 1, Options{})
-	span := keyspace.Span{Start: getNamespacePrefix(2), End: getNamespaceSpan(3).End}
-	m.routing = m.routing.Assign(keyspace.Span{Start: getNamespaceSpan(2).End, End: span.End}, 3)
-	m.moveNamespace(3, 3, 0)
-	w := m.openClient().create(Request{Span: span, StartRevision: 1})
-	// Shard 3 has no events, and runs a round after each write of shard 2 if hasRounds.
-	countDemands := func(hasRounds bool) uint64 {
-		previousCount := m.hub.GetStatistics().Demands
-		for range 500 {
-			m.put(2)
-			if m.RunFor(time.Millisecond); hasRounds {
-				m.runRound(m.shards[3])
-			}
-			m.RunFor(time.Millisecond)
-		}
-		require.Greater(t, w.eventCount, len(m.events)-10)
-		return m.hub.GetStatistics().Demands - previousCount
-	}
-	require.Positive(t, countDemands(true))
-	require.Zero(t, countDemands(true))
-	require.Positive(t, countDemands(false))
-	m.RunFor(time.Second)
-	require.Equal(t, len(m.events), w.eventCount)
-	require.False(t, m.shards[3].feeds[0].IsContinuous)
 }
 
 func TestSourceSwitchCountsAsOneFeed(t *testing.T) {

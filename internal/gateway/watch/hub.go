@@ -312,7 +312,7 @@ func (h *Hub) runMaintenance() {
 		t.sampleWrites(now)
 	}
 	h.evictStalledTopics(now)
-	allowsContinuous, replacementCount := h.allowsContinuousFeeds(), 0
+	replacementCount := 0
 	for _, f := range h.feeds {
 		switch {
 		case f.isClosed:
@@ -324,7 +324,7 @@ func (h *Hub) runMaintenance() {
 		default:
 			f.values.runMaintenance()
 			f.checkSubscription(now)
-			f.checkActivity(now, allowsContinuous)
+			f.checkActivity(now)
 		}
 	}
 	if replacementCount > 0 {

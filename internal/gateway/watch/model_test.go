@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -58,6 +59,8 @@ type model struct {
 type modelShard struct {
 	id     domain.ShardID
 	closed domain.Revision
+	// bound is the base of the shard's last round with a write or a fence.
+	bound  domain.Revision
 	feeds  []*modelFeed
 	isDown bool
 	// applyDelay is the time from a commit or a demand until its revision is closed.
@@ -78,7 +81,7 @@ func getNamespaceSpan(index int) keyspace.Span {
 
 var typeSpan = keyspace.NewPrefixSpan("/registry/pods/")
 
-// newModel puts namespace i on shard i for i from 2 to modelShardCount, and all else on shard 1.
+// newModel puts namespace i on shard i for i from 2 to modelShardCount, and all else on shard 1. With an even seed, the hub reads bounds.
 func newModel(t testing.TB, seed uint64, options Options) *model {
 	m := &model{
 		World: world.New(seed), t: t, view: cluster.NewView(), routing: keyspace.Table{{Shard: 1}},
@@ -91,6 +94,9 @@ func newModel(t testing.TB, seed uint64, options Options) *model {
 	}
 	m.gateway = m.StartNode(gatewayNodeID)
 	m.gateway.Run(func() {
+		if seed%2 == 0 {
+			options.Bounds = m
+		}
 		m.hub = NewHub(m.gateway.Loop, m.view, m, m, options)
 		m.gateway.Loop.RunEvery(settleTime, func() { m.gateway.Loop.Defer(func() { require.NoError(t, m.hub.CheckWakeups()) }) })
 	})
@@ -122,7 +128,7 @@ func (m *model) startReplica(s *modelShard, node *world.Node) {
 			if index < 0 {
 				index, s.feeds = len(s.feeds), append(s.feeds, &modelFeed{*request, node, s.closed})
 			}
-			s.feeds[index].IsContinuous = request.IsContinuous
+			s.feeds[index].IsMerged = request.IsMerged
 			if !s.isDown {
 				m.closeRevision(s, request.Demand)
 				m.sendUpdate(s, s.feeds[index], true)
@@ -149,8 +155,8 @@ func (m *model) sendUpdate(s *modelShard, f *modelFeed, isForced bool) {
 	update := &wire.FeedUpdate{Header: wire.Header{Leader: domain.NodeID(s.id) + leaderNodeOffset}, Feed: f.Feed}
 	if !m.isOwner(s.id, f.Span) {
 		update.Status = wire.StatusNotOwner
-	} else if update.Events = m.selectEvents(f.Span, f.through, s.closed); isForced || f.IsContinuous || len(update.Events) > 0 {
-		update.After, update.Through, f.through = f.through, s.closed, s.closed
+	} else if update.Events = m.selectEvents(f.Span, f.through, s.closed); isForced || (f.IsMerged && s.closed > f.through && s.bound >= f.through) || len(update.Events) > 0 {
+		update.After, update.Through, update.Closed, f.through = f.through, s.closed, s.closed, s.closed
 	} else {
 		return
 	}
@@ -176,6 +182,7 @@ func (m *model) commit(isDelete bool, keys ...string) domain.Revision {
 	if s.isDown {
 		return 0
 	}
+	s.bound = m.revision
 	m.revision += 1 + domain.Revision(m.Random.IntN(8))
 	for _, key := range keys {
 		current := domain.KeyValue{Key: key, ModRevision: m.revision}
@@ -215,6 +222,9 @@ func (m *model) put(namespace int) domain.Revision {
 
 // moveNamespace changes the owner now and the gateway's view after delay.
 func (m *model) moveNamespace(namespace int, shard domain.ShardID, delay time.Duration) {
+	for _, route := range m.routing.Partition(getNamespaceSpan(namespace)) {
+		m.shards[route.Shard].bound = m.revision
+	}
 	m.routing = m.routing.Assign(getNamespaceSpan(namespace), shard)
 	m.shards[shard].closed, m.shards[shard].feeds = m.revision, nil
 	m.Schedule(delay, func() { m.updateState(func(state *cluster.State) { state.Routing = m.routing }) })
@@ -256,6 +266,14 @@ func (m *model) Suspect(domain.NodeID) {}
 func (m *model) GetKnownRevision() domain.Revision { return m.knownRevision }
 
 func (m *model) GetCompactRevision() domain.Revision { return m.reportedCompactRevision }
+
+func (m *model) ReadShardBounds(types []sequencer.ShardType, done func(domain.Revision, []domain.Revision)) {
+	current, bounds := m.revision, make([]domain.Revision, len(types))
+	for index, key := range types {
+		bounds[index] = m.shards[key.Shard].bound
+	}
+	m.gateway.Loop.RunAfter(m.fetchDelay+time.Millisecond, func() { done(current, bounds) })
+}
 
 func (m *model) FetchRevision(done func(domain.Revision)) {
 	m.fetchCount++

@@ -156,9 +156,6 @@ func (t *topic) awaitSources() {
 			}
 			s.feed.raiseDemand(t.GetTarget())
 			s.awaitUpdate()
-		case s.feed.isContinuous && len(t.sources) > 1:
-			// The feed is ahead only because it is continuous, and must stay so.
-			s.feed.raiseDemand(min(t.GetTarget(), s.feed.through))
 		}
 	}
 	t.requestTurn()
