@@ -11,11 +11,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 )
 
 func init() {
 	registerFaults([]fault{
 		{name: "stale routing", inject: injectStaleRouting},
+		{name: "move that feeds miss", inject: injectMissedMove},
 		{name: "failure at a move step", inject: injectRandomMoveFault},
 		{name: "late export of a cancelled move", inject: injectLateExport},
 		{name: "lost destination", inject: injectLostDestination, isExclusive: true},
@@ -156,6 +159,44 @@ func injectStaleRouting(s *simulation, task *eventloop.Task) bool {
 			task.Sleep(s.world.DrawDuration(0, 200*time.Millisecond))
 		}
 	}
+	return true
+}
+
+// injectMissedMove hides a move, and the end of the source's feeds, from a gateway that still reaches the sequencer. Only
+// the bounds then keep its watches from passing the writes of the destination.
+func injectMissedMove(s *simulation, task *eventloop.Task) bool {
+	const maxDelay = 3 * time.Second
+	watched, p := keyspace.NewPrefixSpan("/registry/pods/"), s.drawProcess(cluster.RoleGateway)
+	if p == nil {
+		return false
+	}
+	key, staleGateway := drawElement(s.random, "/registry/pods/a/0", "/registry/pods/b/0", "/registry/pods/c/0"), p.Loop
+	segment := segments[slices.IndexFunc(segments, func(span keyspace.Span) bool { return span.ContainsKey(key) })]
+	stream := &watchStream{watches: []*oracle.Watch{s.clients.history.AddWatch(watched, s.clients.drawPastRevision())}}
+	s.clients.connectStreamTo(stream, p)
+	defer s.clients.disconnectStream(stream)
+	sendRequests := func(count int) {
+		for range count {
+			s.clients.scheduleRequest(key)
+			task.Sleep(s.drawSkewedDuration(20 * time.Millisecond))
+			s.clients.callStream(stream, (*watch.Stream).RequestProgress)
+		}
+	}
+	sendRequests(5)
+	source := s.getState().Routing.FindRoute(key).Shard
+	defer s.network.addDelayRule(maxDelay, func(_, to domain.NodeID, message wire.Message) bool {
+		if update, isUpdate := message.(*wire.FeedUpdate); isUpdate {
+			return to == staleGateway.ID && update.Status != wire.StatusOK
+		}
+		return to == staleGateway.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
+	})()
+	s.startMove(segment, s.drawDataShard().ID, false)
+	for deadline := task.Loop.GetTime() + time.Second; s.getState().Routing.FindRoute(key).Shard == source; task.Sleep(time.Millisecond) {
+		if task.Loop.GetTime() > deadline {
+			return false
+		}
+	}
+	sendRequests(10)
 	return true
 }
 

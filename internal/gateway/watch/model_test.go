@@ -25,6 +25,8 @@ const (
 	modelShardCount = 4
 	// leaderNodeOffset is the node of a shard's leader minus the shard's ID.
 	leaderNodeOffset = 10
+	// From firstSeedWithBounds on, the hub of a model reads bounds.
+	firstSeedWithBounds = 12
 )
 
 // model is a hub in front of shards that are reduced to the feed and history protocol. It produces
@@ -81,7 +83,7 @@ func getNamespaceSpan(index int) keyspace.Span {
 
 var typeSpan = keyspace.NewPrefixSpan("/registry/pods/")
 
-// newModel puts namespace i on shard i for i from 2 to modelShardCount, and all else on shard 1. With an even seed, the hub reads bounds.
+// newModel puts namespace i on shard i for i from 2 to modelShardCount, and all else on shard 1.
 func newModel(t testing.TB, seed uint64, options Options) *model {
 	m := &model{
 		World: world.New(seed), t: t, view: cluster.NewView(), routing: keyspace.Table{{Shard: 1}},
@@ -94,7 +96,7 @@ func newModel(t testing.TB, seed uint64, options Options) *model {
 	}
 	m.gateway = m.StartNode(gatewayNodeID)
 	m.gateway.Run(func() {
-		if seed%2 == 0 {
+		if seed >= firstSeedWithBounds {
 			options.Bounds = m
 		}
 		m.hub = NewHub(m.gateway.Loop, m.view, m, m, options)

@@ -56,7 +56,7 @@ func (m *model) performRandomAction(clients []*client) {
 
 // The client checks every response. This test adds that nothing stays stuck or allocated.
 func TestWatchesAreExactUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(firstSeedWithBounds + 6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := newModel(t, seed, Options{
 				BufferBytes: 64 << 10 << (seed % 3 * 4), CatchUpBytesPerSecond: 256 << 10, CatchUpBurstBytes: 256 << 10,

@@ -62,9 +62,9 @@ var hazards = []hazard{
 
 	// Bounds of watches.
 	{name: "feed-closed-at-bound", fault: "lagging replicas"},
-	{name: "feed-reports-closed-inside-round"},
-	{name: "move-step-raises-no-bound"},
-	{name: "prepared-source-reports-closed"},
+	{name: "feed-reports-closed-inside-round", fault: "lagging replicas"},
+	{name: "move-step-raises-no-bound", fault: "move that feeds miss"},
+	{name: "move-source-reports-closed", fault: "move that feeds miss"},
 
 	// The tail of the log.
 	{name: "damaged-tail-counts-as-torn", fault: "damaged log tail", prerequisite: "commit-without-attestation"},
