@@ -54,6 +54,8 @@ type relayReply struct {
 	Attestations attestations
 	// CompactRevision is the result of the relay's GetCompactRevision.
 	CompactRevision domain.Revision
+	// Load is what the members have reported to the relay. The caller derives its tick interval from it.
+	Load load
 }
 
 // Code implements codec.Coder.
@@ -62,6 +64,10 @@ func (m *relayReply) Code(c *codec.Codec) {
 	m.Attestations.Code(c)
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.CompactRevision)
+	}
+	if c.HasVersion(codec.Version6) {
+		codec.CodeInt(c, &m.Load.OperationRate)
+		codec.CodeInt(c, &m.Load.ClientCount)
 	}
 }
 
@@ -94,7 +100,7 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
-			c.tick.reportedLoad, c.compactRevision = load{}, max(c.compactRevision, reply.CompactRevision)
+			c.tick.reportedLoad, c.compactRevision = reply.Load, max(c.compactRevision, reply.CompactRevision)
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
 			c.recordMajorityLatency(min((c.loop.GetTime()-sendTime)/2, c.majorityLatency))
 			c.completeAllocation(a, reply.Last, reply.Attestations)
@@ -126,7 +132,7 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 			c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 			return
 		}
-		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations, CompactRevision: c.compactRevision})
+		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations, CompactRevision: c.compactRevision, Load: c.tick.reportedLoad})
 	})
 }
 

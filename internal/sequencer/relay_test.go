@@ -73,3 +73,15 @@ func TestClientKeepsItsRelayWhileAllMembersAreSlow(t *testing.T) {
 	}
 	require.Less(t, relayTimeoutFactor*node.client.majorityLatency, relayTimeout, "the timeout must return to its minimum")
 }
+
+func TestClientBehindARelayTakesItsTickFromTheLoadOfAllClients(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.enableRelays()
+	c.startMembers(1, 2, 3)
+	busy, quiet := c.startNode(12, 0), c.startNode(13, 0)
+	for range 200 {
+		c.allocateRevisions(busy, 1000)
+		c.allocateRevisions(quiet, 1)
+	}
+	require.Equal(t, quiet.Loop.Tuning.Tick.BusyInterval, quiet.Loop.GetTickInterval())
+}
