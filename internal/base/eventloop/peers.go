@@ -115,6 +115,12 @@ func (l *Loop) GetPeer(node domain.NodeID) *Peer {
 	return peer
 }
 
+// HasPeer reports whether the table has a row for node. It gets one with the first call to the node, and keeps it.
+func (l *Loop) HasPeer(node domain.NodeID) bool { return l.peers[node] != nil }
+
+// GetPeerCount returns the number of rows.
+func (l *Loop) GetPeerCount() int { return len(l.peers) }
+
 // AdvancePeers accounts for one interval in which the node has run.
 func (l *Loop) AdvancePeers(interval time.Duration) {
 	for _, peer := range l.peers {

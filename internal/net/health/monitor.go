@@ -49,6 +49,7 @@ type Monitor struct {
 // readsSequencer reads the sequencer by itself when it is idle.
 func StartMonitor(prober *Prober, sequencer Sequencer, needsShards, readsSequencer bool) *Monitor {
 	m := &Monitor{Prober: prober, sequencer: sequencer}
+	m.needsShards = needsShards
 	m.loop.RunEvery(checkInterval, func() {
 		if needsShards {
 			m.pingNextPeer()

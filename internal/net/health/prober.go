@@ -58,13 +58,19 @@ type link struct {
 	directEnd time.Duration
 }
 
-// Prober measures the links to all nodes that have a replica or are members of the sequencer.
+// Prober measures the links to the nodes that have a replica or are members of the sequencer.
 type Prober struct {
 	loop *eventloop.Loop
 	view *cluster.View
-	// links is sorted by node, and is derived from state.
-	links []*link
-	state *cluster.State
+	// needsShards is false for a node that is only a storage node. It makes no survey, and has links only to the coordinators,
+	// its Raft peers and the nodes that it has called, as for a move. Its cost thus does not grow with the cluster.
+	needsShards bool
+	// links is sorted by node, and is derived from state and from a table with peerCount rows.
+	links     []*link
+	state     *cluster.State
+	peerCount int
+	// isCoordinator is true while state lists the node as one. That may outlast its role.
+	isCoordinator bool
 	// sampleIndex is the link that pingNextPeer selected last.
 	sampleIndex int
 	// Until surveyEnd, all links are kept below maxAge.
@@ -73,7 +79,7 @@ type Prober struct {
 
 // StartProber probes for as long as loop runs. Every node has one.
 func StartProber(loop *eventloop.Loop, view *cluster.View) *Prober {
-	p := &Prober{loop: loop, view: view}
+	p := &Prober{loop: loop, view: view, needsShards: true}
 	loop.RunEvery(tickInterval, p.runTick)
 	return p
 }
@@ -126,7 +132,7 @@ func (p *Prober) runTick() {
 		}
 	}
 	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, maxPingedCount)
-	if p.loop.GetTime() < p.surveyEnd {
+	if p.loop.GetTime() < p.surveyEnd && p.probesAllNodes() {
 		for _, l := range p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, maxPingedCount+1-len(due)) {
 			l.isSurveyed, due = true, append(due, l)
 		}
@@ -156,14 +162,24 @@ func (l *link) isPingDue(path *eventloop.Path) bool {
 	return (isSuspect || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
 }
 
+func (p *Prober) probesAllNodes() bool { return p.needsShards || p.isCoordinator }
+
 func (p *Prober) updateLinks() {
-	if p.state == p.view.GetState() {
+	if p.state == p.view.GetState() && p.peerCount == p.loop.GetPeerCount() {
 		return
 	}
 	p.state = p.view.GetState()
 	raftPeers := ListPeers(p.state, p.loop.ID)
 	coordinators := slices.Concat(listSequencerNodes(p.state), listNodes(p.state, func(shard cluster.Shard) bool { return shard.ID == domain.CatalogShard }))
-	nodes := slices.Concat(coordinators, listNodes(p.state, func(cluster.Shard) bool { return true }))
+	p.isCoordinator = slices.Contains(coordinators, p.loop.ID)
+	nodes := slices.Concat(coordinators, raftPeers)
+	for _, shard := range p.state.Shards {
+		for _, replica := range shard.Replicas {
+			if node := replica.ID.GetNode(); p.probesAllNodes() || p.loop.HasPeer(node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
 	slices.Sort(nodes)
 	previous := map[domain.NodeID]*link{}
 	for _, l := range p.links {
@@ -189,6 +205,7 @@ func (p *Prober) updateLinks() {
 	for _, removed := range previous {
 		*removed.Peer = eventloop.Peer{}
 	}
+	p.peerCount = p.loop.GetPeerCount()
 }
 
 // pingPeer pings the direct path and, while that is slow or relayed, the paths through relays.

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,4 +50,33 @@ func TestOldPingDoesNotBoundARisingDelay(t *testing.T) {
 	path.RecordPing(0, 330*time.Millisecond)
 	path.RecordPing(400*time.Millisecond, 1600*time.Millisecond)
 	require.Greater(t, path.GetLatency(), time.Second)
+}
+
+func TestStorageNodePingsOnlyCoordinatorsRaftPeersAndCalledNodes(t *testing.T) {
+	w, state := world.New(1), &cluster.State{Version: 1}
+	t.Cleanup(w.Close)
+	// Nodes 1 to 3 hold the catalog, and each further three one shard.
+	for shard := range domain.ShardID(10) {
+		state.Shards = append(state.Shards, cluster.Shard{ID: shard})
+		for id := domain.NodeID(3*shard + 1); id <= domain.NodeID(3*shard+3); id++ {
+			state.Shards[shard].Replicas = append(state.Shards[shard].Replicas, cluster.Replica{ID: domain.NewReplicaID(1, id)})
+			w.StartNode(id)
+		}
+	}
+	node, view, recipients := w.StartNode(4), cluster.NewView(), map[domain.NodeID]bool{}
+	view.Publish(state)
+	w.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		if from == 4 {
+			recipients[to] = true
+		}
+		return to != 5
+	}
+	node.Run(func() { StartMonitor(StartProber(node.Loop, view), idleSequencer{}, false, false) })
+	w.RunFor(10 * time.Second)
+	require.ElementsMatch(t, []domain.NodeID{1, 2, 3, 5, 6}, slices.Collect(maps.Keys(recipients)), "the silent node 5 must start no survey")
+
+	node.Run(node.Loop.GetPath(20).ExpectReply)
+	w.RunFor(time.Second)
+	require.True(t, recipients[20])
+	require.Zero(t, node.Loop.GetPath(20).Silence)
 }
