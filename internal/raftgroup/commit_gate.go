@@ -94,6 +94,16 @@ func (c *commitGate) getCommonIndex() uint64 {
 	return index
 }
 
+func (c *commitGate) hasMajorityAbove(index uint64) bool {
+	count := 0
+	for _, id := range c.core.applied.Voters {
+		if c.latest[id].index > index {
+			count++
+		}
+	}
+	return 2*count > len(c.core.applied.Voters)
+}
+
 // NeedsRecoveries implements witness.Waiter.
 func (c *commitGate) NeedsRecoveries() bool { return c.core.Shard != domain.CatalogShard }
 
@@ -111,10 +121,11 @@ func (c *commitGate) ReleaseAttested() {
 		}
 		return isSafe
 	})
-	hasLaggingMember := commonIndex < commitIndex
+	// Marks that wait for a majority of acknowledgements share one request.
+	isDue := commonIndex < commitIndex && c.hasMajorityAbove(commitIndex)
 	// The newest marks go first, since they cover the older ones.
 	for _, next := range slices.Backward(c.withheld) {
-		if delay := c.withheld[0].requestTime - c.loop.GetTime(); hasLaggingMember || delay <= 0 {
+		if delay := c.withheld[0].requestTime - c.loop.GetTime(); isDue || delay <= 0 {
 			c.attester.RequestAttestation(next.mark, c)
 		} else if !c.timer.IsPending() {
 			c.timer = c.loop.RunAfter(delay, c.ReleaseAttested)

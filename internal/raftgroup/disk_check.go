@@ -64,6 +64,13 @@ func (h witnessHost) StoreState()                            { h.storeSuspicion(
 func (h witnessHost) LiftSuspicion()                         { h.suspicion.clearAll() }
 func (h witnessHost) ReportRollback(err error, wasUsed bool) { h.reportRollback(err, wasUsed) }
 
+func (h witnessHost) GetRelay() domain.NodeID {
+	if h.options.GetRelay == nil {
+		return 0
+	}
+	return h.options.GetRelay()
+}
+
 func (h witnessHost) ListPeers() (nodes []domain.NodeID) {
 	for _, group := range h.ListGroups() {
 		for _, member := range group.GetAppliedState().ListMembers() {

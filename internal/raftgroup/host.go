@@ -42,6 +42,8 @@ type Options struct {
 	WriteBuffers *engine.Pool
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() witness.Members
+	// GetRelay, if set, is witness.Host.GetRelay.
+	GetRelay func() domain.NodeID
 	// GetCoordinatorLatency, if set, returns the latency of the direct links to a majority of the coordinators.
 	GetCoordinatorLatency func() time.Duration
 	// FetchCatalogVersion returns a version that includes every change committed before the call. Only a suspect disk needs it.

@@ -84,6 +84,14 @@ func (c *Client) hasRelay() bool {
 
 func (c *Client) getRelayIndex() int { return (int(c.loop.ID) + c.relayOffset) % len(c.members) }
 
+// GetRelay returns the member through which the client currently allocates, or zero.
+func (c *Client) GetRelay() domain.NodeID {
+	if !c.hasRelay() {
+		return 0
+	}
+	return c.members[c.getRelayIndex()]
+}
+
 // changeRelay takes a random step, which spreads the clients of a failed relay over all others.
 func (c *Client) changeRelay() { c.relayOffset += 1 + c.loop.Random.IntN(max(len(c.members)-1, 1)) }
 
@@ -95,10 +103,9 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	if c.slowMembers.hasMember(c.getRelayIndex()) {
 		c.changeRelay()
 	}
-	relay := c.members[c.getRelayIndex()]
 	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.majorityLatency)
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
-	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
+	c.loop.Call(c.GetRelay(), request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
 			c.tick.reportedLoad, c.compactRevision = reply.Load, max(c.compactRevision, reply.CompactRevision)
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.

@@ -36,7 +36,11 @@ func (s acknowledgementSet) addReply(sender domain.NodeID, lsn DurableLSN, respo
 	if response.MayLackLSNs || lsn.IsBehind(response.LSN) || response.LSN.Sequence < lsn.Sequence {
 		return false
 	}
-	added := acknowledgement{sequence: lsn.Sequence, incarnations: response.LSNs}
+	return s.addAcknowledgement(sender, acknowledgement{sequence: lsn.Sequence, incarnations: response.LSNs})
+}
+
+// addAcknowledgement reports whether no other acknowledgement supersedes added.
+func (s acknowledgementSet) addAcknowledgement(sender domain.NodeID, added acknowledgement) bool {
 	for _, other := range s {
 		if other.supersedes(sender, added) {
 			return false

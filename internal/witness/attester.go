@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -31,6 +32,8 @@ type memberSource interface {
 type Attester struct {
 	loop    *eventloop.Loop
 	members memberSource
+	// getRelay is Host.GetRelay.
+	getRelay func() domain.NodeID
 	// attestations can have several incarnations of a disk, since a group withholds the acknowledgement of a former one until it gets the next.
 	attestations map[attestationKey]*attestation
 	// replacedShards holds the shards that a witness has reported as replaced by a recovery.
@@ -43,6 +46,7 @@ type Attester struct {
 	absentWitnesses []domain.NodeID
 	// triggerWaiters calls runWaiters after the current batch of events.
 	triggerWaiters func()
+	batcher
 }
 
 type attestationKey struct {
@@ -59,6 +63,9 @@ type attestation struct {
 	acknowledgements acknowledgementSet
 	queries          map[domain.NodeID]queryProgress
 	legacyQuorum     legacyQuorum
+	// batchedSequence is the highest of any batch. timedSequence is one of those, which has been awaited since timedStart unless it is attested.
+	batchedSequence, timedSequence uint64
+	timedStart                     time.Duration
 }
 
 type queryProgress struct {
@@ -68,9 +75,9 @@ type queryProgress struct {
 	unansweredCount int
 }
 
-func newAttester(loop *eventloop.Loop, members memberSource) *Attester {
-	a := &Attester{loop: loop, members: members, attestations: map[attestationKey]*attestation{}}
-	a.triggerWaiters = loop.NewTrigger(a.runWaiters)
+func newAttester(loop *eventloop.Loop, members memberSource, getRelay func() domain.NodeID) *Attester {
+	a := &Attester{loop: loop, members: members, getRelay: getRelay, attestations: map[attestationKey]*attestation{}}
+	a.triggerWaiters, a.triggerOwn = loop.NewTrigger(a.runWaiters), loop.NewTrigger(a.sendOwnLSNs)
 	return a
 }
 
@@ -95,7 +102,11 @@ func (a *Attester) RequestAttestation(lsn DurableLSN, waiter Waiter) {
 	if !a.retryTimer.IsPending() {
 		a.retryTimer = a.loop.RunAfter(retryInterval, a.triggerWaiters)
 	}
-	for _, node := range a.members.getMembers().Coordinators {
+	coordinators := a.members.getMembers().Coordinators
+	if key.needsRecoveries && len(coordinators) > 0 && a.loop.IsVersionActive(codec.Version6) && a.addToBatch(lsn, progress) {
+		return
+	}
+	for _, node := range coordinators {
 		a.sendLSN(node, progress, lsn, key.needsRecoveries)
 	}
 	for _, node := range progress.legacyQuorum.listNodes() {
@@ -119,9 +130,7 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 			return
 		}
 		a.members.recordCoordinators(response.Coordinators)
-		if len(response.ReplacedShards) > len(a.replacedShards) {
-			a.replacedShards = response.ReplacedShards
-		}
+		a.recordReplacedShards(response.ReplacedShards)
 		isStorageWitness := progress.legacyQuorum.addReply(node, lsn, response)
 		if (!needsRecoveries || !response.MayLackRecoveries) && progress.acknowledgements.addReply(node, lsn, response) || isStorageWitness {
 			answered := progress.queries[node]
@@ -135,8 +144,18 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 // countAcknowledgements raises progress.attestedSequence to sequence if a majority has acknowledged that.
 func (a *Attester) countAcknowledgements(progress *attestation, sequence uint64) {
 	if sequence > progress.attestedSequence && progress.acknowledgements.hasMajority(a.members.getMembers(), sequence, progress.legacyQuorum.getExcludedNode(sequence)) {
-		progress.attestedSequence, a.isStalled, a.absentWitnesses = sequence, false, nil
-		a.triggerWaiters()
+		a.raiseAttested(progress, sequence)
+	}
+}
+
+func (a *Attester) raiseAttested(progress *attestation, sequence uint64) {
+	progress.attestedSequence, a.isStalled, a.absentWitnesses = max(progress.attestedSequence, sequence), false, nil
+	a.triggerWaiters()
+}
+
+func (a *Attester) recordReplacedShards(shards []domain.ShardID) {
+	if len(shards) > len(a.replacedShards) {
+		a.replacedShards = shards
 	}
 }
 

@@ -29,6 +29,8 @@ func FuzzFormats(f *testing.F) {
 		wiretest.CheckRoundTrip[query](t, data)
 		wiretest.CheckRoundTrip[reply](t, data)
 		wiretest.CheckRoundTrip[Report](t, data)
+		wiretest.CheckRoundTrip[batchQuery](t, data)
+		wiretest.CheckRoundTrip[relayReply](t, data)
 		wiretest.CheckRoundTrip[lsnList](t, data)
 		wiretest.CheckRoundTrip[coordinatorRecord](t, data)
 	})

@@ -32,7 +32,7 @@ func (m *query) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*query) GetKind() wire.Kind { return 42 }
 
-// reply answers a query. As a one-way message, it tells the owner of a disk that its LSN was refused.
+// reply answers a query or a batchQuery. As a one-way message, it tells the owner of a disk that its LSN was refused.
 type reply struct {
 	// LSN is the sender's for query.Disk, or zero.
 	LSN DurableLSN
@@ -51,6 +51,8 @@ type reply struct {
 	// Without these two, an even number of coordinators waits in more cases.
 	State       State
 	IsListFinal bool
+	// RefusedIndexes names the LSNs of a batchQuery that the sender has not stored.
+	RefusedIndexes []int
 	legacyReplyFields
 }
 
@@ -60,7 +62,7 @@ func (m *reply) Code(c *codec.Codec) {
 	m.LSN.Code(c)
 	c.CodeBool(&m.MayLackLSNs)
 	codec.CodeList(c, &m.LSNs, (*DurableLSN).Code)
-	codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
+	codeShards(&m.ReplacedShards, c)
 	m.Coordinators.Code(c)
 	codec.CodeList(c, &m.StorageLists, (*legacyList).code)
 	codec.CodeInt(c, &m.StartID)
@@ -70,6 +72,9 @@ func (m *reply) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version6) {
 		codec.CodeInt(c, &m.State)
 		c.CodeBool(&m.IsListFinal)
+	}
+	if c.RequireVersion(codec.Version6, len(m.RefusedIndexes) > 0) {
+		codec.CodeList(c, &m.RefusedIndexes, func(index *int, c *codec.Codec) { codec.CodeInt(c, index) })
 	}
 }
 
@@ -102,7 +107,47 @@ func (m *Report) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*Report) GetKind() wire.Kind { return 44 }
 
+// batchQuery makes a witness store LSNs.
+type batchQuery lsnList
+
+// Code implements codec.Coder.
+func (m *batchQuery) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version6, true)
+	(*lsnList)(m).Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*batchQuery) GetKind() wire.Kind { return 51 }
+
+// relayRequest asks a coordinator to have LSNs attested. It gets no reply unless all of them are.
+type relayRequest lsnList
+
+// Code implements codec.Coder.
+func (m *relayRequest) Code(c *codec.Codec) { (*batchQuery)(m).Code(c) }
+
+// GetKind implements wire.Message.
+func (*relayRequest) GetKind() wire.Kind { return 52 }
+
+// relayReply has the longest reply.ReplacedShards that the relay has received.
+type relayReply struct{ ReplacedShards []domain.ShardID }
+
+// Code implements codec.Coder.
+func (m *relayReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version6, true)
+	codeShards(&m.ReplacedShards, c)
+}
+
+// GetKind implements wire.Message.
+func (*relayReply) GetKind() wire.Kind { return 53 }
+
+func codeShards(shards *[]domain.ShardID, c *codec.Codec) {
+	codec.CodeList(c, shards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
+}
+
 func init() {
+	wire.Register[batchQuery]()
+	wire.Register[relayRequest]()
+	wire.Register[relayReply]()
 	wire.Register[query]()
 	wire.Register[reply]()
 	wire.Register[Report]()

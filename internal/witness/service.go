@@ -41,6 +41,8 @@ type Host interface {
 	GetMembers() Members
 	// ListPeers returns the nodes that share a Raft group with this one.
 	ListPeers() []domain.NodeID
+	// GetRelay returns the coordinator that combines the node's batches with those of others, or zero.
+	GetRelay() domain.NodeID
 	// IsStopping is true while the disk is being closed or replaced.
 	IsStopping() bool
 	// LacksCatalogReplica is false until the cluster has been founded.
@@ -107,7 +109,7 @@ type openDisk struct {
 func NewService(loop *eventloop.Loop, log Log, host Host, acceptedID string) *Service {
 	s := &Service{loop: loop, log: log, host: host, acceptedID: acceptedID}
 	s.store = store{lsns: map[domain.DiskID]DurableLSN{}, changedDisks: map[domain.DiskID]bool{}}
-	s.Attester = newAttester(loop, s)
+	s.Attester = newAttester(loop, s, host.GetRelay)
 	return s
 }
 
@@ -124,6 +126,8 @@ func (s *Service) OpenDisk(disk Disk) error {
 // Start makes the node answer queries and send reports.
 func (s *Service) Start() {
 	eventloop.Handle(s.loop, s.handleQuery)
+	eventloop.Handle(s.loop, s.handleBatchQuery)
+	eventloop.Handle(s.loop, s.Attester.handleRelayRequest)
 	eventloop.Handle(s.loop, s.handleReport)
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, refusal *reply) { s.compareOwnLSN(caller.Node, refusal.LSN) })
 	s.loop.RunEvery(reportInterval, s.runMaintenance)
@@ -172,9 +176,14 @@ func (s *Service) handleQuery(caller eventloop.Caller, request *query) {
 	}
 	response := s.buildReply(request.Disk)
 	response.MayLackLSNs = response.MayLackLSNs || len(request.Overrides) > 0 // See legacy_quorum.go.
+	s.replyWhenDurable(caller, response, request.LSN.Disk != 0)
+}
+
+// replyWhenDurable sends response once the log has the store's changes. hasLSN is true if the request had an LSN to store.
+func (s *Service) replyWhenDurable(caller eventloop.Caller, response *reply, hasLSN bool) {
 	// The caller relies on the reply, so a rollback that loses the request must show in this disk's own sequence number.
 	// Reports do not raise that, or two witnesses would keep raising each other's.
-	if s.store.isUnnumbered && request.LSN.Disk != 0 && (s.phase != phaseComparing || s.disk.IsCurrent) {
+	if s.store.isUnnumbered && hasLSN && (s.phase != phaseComparing || s.disk.IsCurrent) {
 		s.advanceSequence()
 	}
 	s.writeChanges()

@@ -26,6 +26,7 @@ func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
 	hostOptions.GetCoordinatorLatency = func() time.Duration { return n.monitor.GetCoordinatorLatency() }
+	hostOptions.GetRelay = n.Sequencer.GetRelay
 	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.newWitnessCache()
 	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftstore.DetachedMachine, error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
