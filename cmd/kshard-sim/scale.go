@@ -154,7 +154,7 @@ func newScaleCommand() *cobra.Command {
 	flags.DurationVar(&options.DiskDelay, "disk-delay", options.DiskDelay, "the mean duration of disk work")
 	flags.BoolVar(&options.ChargesCoordinators, "charge-coordinators", true, "charge the real time of the coordinators' code; false makes a run repeatable")
 	flags.Int64Var(&options.BalancerTrafficFactor, "balancer-traffic-factor", 0, "enable the balancer, and multiply the traffic that it sees")
-	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the last measured step to this file")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the last measured step to this file; its label role names the nodes")
 	return command
 }
 

@@ -9,10 +9,12 @@ package scale
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -106,6 +108,7 @@ func getZone(index int) string { return fmt.Sprint("zone-", index%zoneCount) }
 
 func (c *Cluster) startProcess(record cluster.Node, fs *vfs.MemFS, bootRecord world.BootRecord) (*process, error) {
 	p := &process{cluster: c, record: record, fs: fs, bootRecord: bootRecord, links: map[domain.NodeID]*link{}}
+	p.profileLabels = pprof.WithLabels(context.Background(), pprof.Labels("role", fmt.Sprint(record.Roles[0])))
 	p.loop = eventloop.New(record.ID, p, rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), slog.New(logCounter{&c.measurement}))
 	p.loop.Tuning.Balancer.TrafficFactor = max(c.options.BalancerTrafficFactor, 1)
 	options := node.Options{

@@ -1,7 +1,9 @@
 package scale
 
 import (
+	"context"
 	"fmt"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -58,6 +60,8 @@ type process struct {
 	node       *node.Node
 	state      processState
 	counters   counters
+	// profileLabels lets a CPU profile select the batches of one role.
+	profileLabels context.Context
 
 	// suspendedWork is the background work of a stopped process, which its Close waits for.
 	events, suspendedWork []func()
@@ -154,6 +158,8 @@ func (p *process) scheduleBatch(wakeTime time.Duration) {
 }
 
 func (p *process) runBatch() {
+	pprof.SetGoroutineLabels(p.profileLabels)
+	defer pprof.SetGoroutineLabels(context.Background())
 	startTime, events := time.Now(), p.events
 	p.events, p.busyTime = nil, p.GetTime()+time.Microsecond
 	for _, event := range events {
