@@ -28,8 +28,7 @@ const (
 	// overdueCheckCount is the silence by which a healthy peer's acknowledgement has arrived.
 	overdueCheckCount = acknowledgementCheckCount + 2
 
-	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists. A gateway of a
-	// large cluster has thousands of idle connections.
+	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists.
 	keepAlivePeriod = 5 * time.Minute
 )
 
@@ -60,6 +59,7 @@ type connection struct {
 	reader        frameReader   // belongs to the goroutine that reads
 	establishTime time.Duration // belongs to the loop; zero before the handshake ends
 	isClosing     bool          // belongs to the loop
+	isRetired     bool          // belongs to the loop; set once either end has sent a closeNotice
 
 	// mutex guards backlog and isQueueing, and is held during a direct write.
 	mutex   sync.Mutex
@@ -72,8 +72,11 @@ type connection struct {
 	silentCheckCount atomic.Int32
 	// unacknowledgedCheckCount is zero unless messages were received after the last sent byte.
 	unacknowledgedCheckCount atomic.Int32
-	isPeerReachable          atomic.Bool // the peer has dialled this node, which ends the backoff
-	throttle                 *throttle
+	// idleCheckCount is the number of checks since the last message in either direction.
+	idleCheckCount  atomic.Int32
+	hasCloseNotice  atomic.Bool // the peer has sent one
+	isPeerReachable atomic.Bool // the peer has dialled this node, which ends the backoff
+	throttle        *throttle
 }
 
 // throttle shows whether a reader runs the loop or waits for it.
@@ -127,6 +130,7 @@ func (c *connection) readMessages(events []event, scratch []byte) (extended []ev
 	}
 	if c.silentCheckCount.Store(0); len(extended) > len(events) || len(c.reader.partial) > 0 {
 		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
+		c.idleCheckCount.Store(0)
 	}
 	if throttleTransfer := c.driver.options.ThrottleTransfer; throttleTransfer != nil {
 		throttleTransfer(len(frames))
@@ -157,6 +161,7 @@ func (c *connection) reportClosed(err error) {
 // sendFrames sends messages without blocking. It keeps frames only if isOwned is true.
 func (c *connection) sendFrames(frames []byte, isOwned bool) {
 	c.silentCheckCount.CompareAndSwap(0, 1)
+	c.idleCheckCount.Store(0)
 	c.writeFrames(frames, isOwned)
 }
 
@@ -259,6 +264,7 @@ func (d *Driver) monitorConnections() {
 		d.mutex.Unlock()
 		for _, c := range connections {
 			c.checkLiveness()
+			c.checkIdleness()
 		}
 		clear(connections)
 	}

@@ -52,6 +52,8 @@ type Options struct {
 	QueueSize int
 	// TotalQueueSize bounds the unsent bytes of all links together. It is at least 4*QueueSize.
 	TotalQueueSize int
+	// IdleTimeout is the time without a message after which a connection closes. Zero selects 15 s.
+	IdleTimeout time.Duration
 	// ThrottleTransfer, if set, receives the size of each read's frames, and may delay the next read.
 	ThrottleTransfer func(size int)
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
@@ -108,6 +110,7 @@ type Driver struct {
 func New(options Options) *Driver {
 	options.QueueSize = cmp.Or(options.QueueSize, defaultQueueSize)
 	options.TotalQueueSize = max(options.TotalQueueSize, 4*options.QueueSize)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	now := time.Now()
 	d := &Driver{
 		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), mailbox: newMailbox(options.QueueSize),

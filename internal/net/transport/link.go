@@ -48,6 +48,8 @@ type link struct {
 	isFailing              bool // the last failure has been logged
 	// isBypassed is set on a bulk link from a failed dial to a connected peer until the next connection or disconnect.
 	isBypassed bool
+	// retiredEnd is nil, or is closed at the end of the last connection on which this node has sent a closeNotice.
+	retiredEnd <-chan struct{}
 }
 
 func (d *Driver) getLink(id linkID) *link {
@@ -113,6 +115,15 @@ func (d *Driver) GetUnsentBytes(to domain.NodeID) int {
 	return d.getLink(linkID{peer: to}).getUnsentBytes()
 }
 
+func (d *Driver) appendFrame(frames []byte, envelope *wire.Envelope) ([]byte, error) {
+	start := len(frames)
+	frames, err := codec.AppendInVersion(append(frames, make([]byte, frameHeaderSize)...), d.Loop.GetActiveVersion(), envelope)
+	if err == nil {
+		binary.LittleEndian.PutUint32(frames[start:], uint32(len(frames)-start-frameHeaderSize))
+	}
+	return frames, err
+}
+
 // Send implements eventloop.Driver.
 func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 	l := d.selectLink(to, envelope.Message)
@@ -121,7 +132,7 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 		l.frames = getLargeBuffer()
 	}
 	l.envelope = envelope
-	frames, err := codec.AppendInVersion(append(l.frames, make([]byte, frameHeaderSize)...), d.Loop.GetActiveVersion(), &l.envelope)
+	frames, err := d.appendFrame(l.frames, &l.envelope)
 	l.envelope = wire.Envelope{}
 	if err != nil {
 		d.Statistics.DroppedMessageCount.Add(1)
@@ -139,7 +150,6 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", queueSize)
 		return
 	}
-	binary.LittleEndian.PutUint32(frames[start:], uint32(size))
 	dueTick := d.Loop.GetTickCount()
 	if deferrable, ok := envelope.Message.(wire.DeferrableMessage); ok && !isBulk && to != d.options.ID {
 		dueTick += uint64(deferrable.GetDeferral())
@@ -227,8 +237,11 @@ func (l *link) addInboundConnection(c *connection) {
 
 // handleClosed runs on the loop after the last message of a connection, or after a failed dial.
 func (d *Driver) handleClosed(c *connection, cause error) {
+	if c.isRetired {
+		return
+	}
 	l := d.getLink(c.id)
-	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	l.removeConnection(c)
 	if errors.Is(cause, errOtherCluster) {
 		d.Loop.ReportPeerCluster(c.id.peer, c.peerClusterID)
 	}

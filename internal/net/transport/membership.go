@@ -34,6 +34,10 @@ func (d *Driver) deliverMessage(received *event) {
 		d.Loop.Deliver(d.options.ID, received.envelope)
 		return
 	}
+	if _, isNotice := received.envelope.Message.(*closeNotice); isNotice {
+		d.handleCloseNotice(c)
+		return
+	}
 	isAccepted := d.Loop.DeliverFromCluster(c.id.peer, c.peerClusterID, received.envelope)
 	if !isAccepted && c.peerClusterID == 0 && !c.isClosing {
 		// Closing the connection fails the calls of the peer before their timeouts.

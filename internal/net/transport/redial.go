@@ -54,8 +54,9 @@ func (c *connection) waitForBackoff(closeTime, backoff time.Duration) {
 func (d *Driver) startDial(l *link) *connection {
 	c := d.newConnection()
 	c.id, c.dialTimeout = l.id, d.getDialTimeout(l.id)
-	closeTime, backoff := l.closeTime, l.dialBackoff
+	closeTime, backoff, retiredEnd := l.closeTime, l.dialBackoff, l.retiredEnd
 	d.goroutines.Go(func() {
+		waitForRetiredEnd(retiredEnd)
 		if backoff > 0 {
 			d.redialCount.Add(1)
 			c.waitForBackoff(closeTime, backoff)
