@@ -53,7 +53,7 @@ func newLocalCluster(options options, directory string) (*localCluster, error) {
 		slices.Repeat([]cluster.Role{cluster.RoleGateway}, options.gatewayCount),
 	) {
 		formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", options.firstPort+portsPerNode*index+offset) }
-		added := &node{id: index + 1, role: role, zone: fmt.Sprint("zone-", index%zoneCount), peerAddress: formatAddress(0), metricsAddress: formatAddress(1)}
+		added := &node{id: index + 1, role: role, zone: getZone(index), peerAddress: formatAddress(0), metricsAddress: formatAddress(1)}
 		text += fmt.Sprintf("  - {id: %d, roles: [%s], zone: %s, peer_address: %q, metrics_address: %q", added.id, role, added.zone, added.peerAddress, added.metricsAddress)
 		if role == cluster.RoleGateway {
 			added.clientAddress = formatAddress(2)
@@ -63,6 +63,8 @@ func newLocalCluster(options options, directory string) (*localCluster, error) {
 	}
 	return c, os.WriteFile(c.getClusterFile(), []byte(text), 0o600)
 }
+
+func getZone(index int) string { return fmt.Sprint("zone-", index%zoneCount) }
 
 func (c *localCluster) getClusterFile() string { return filepath.Join(c.directory, "cluster.yaml") }
 

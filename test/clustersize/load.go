@@ -40,10 +40,10 @@ type checkedLoad struct {
 	periods []period
 }
 
-// startCheckedLoad creates the objects, and returns once the load runs through the gateways among nodes.
-func (c *localCluster) startCheckedLoad(ctx context.Context, nodes []*node) (*checkedLoad, error) {
+// startCheckedLoad creates the objects, and returns once the load runs through all gateways.
+func (c *localCluster) startCheckedLoad(ctx context.Context) (*checkedLoad, error) {
 	o := &c.options
-	common := []string{"--endpoints", formatEndpoints(nodes), "--objects", strconv.Itoa(o.objectCount), "--connections-per-server", "1"}
+	common := []string{"--endpoints", formatEndpoints(c.nodes), "--objects", strconv.Itoa(o.objectCount), "--connections-per-server", "1"}
 	if _, err := c.runProgram(ctx, "kshard-bench", append([]string{"load"}, common...)...); err != nil {
 		return nil, err
 	}
@@ -74,18 +74,21 @@ func (c *localCluster) startCheckedLoad(ctx context.Context, nodes []*node) (*ch
 	return load, nil
 }
 
-func (l *checkedLoad) startPeriod(name string) { l.periods = append(l.periods, period{name, time.Now()}) }
+func (l *checkedLoad) startPeriod(name string) {
+	l.periods = append(l.periods, period{name, time.Now()})
+}
 
 // finishLoad ends the requests, and prints the results of each period. It fails unless the check of the history is complete and has passed.
-func (l *checkedLoad) finishLoad() (report workload.Report, err error) {
+func (l *checkedLoad) finishLoad() error {
+	var report workload.Report
 	l.startPeriod("end")
 	if err := l.command.Process.Signal(syscall.SIGTERM); err != nil {
-		return report, err
+		return err
 	}
 	log := <-l.log
-	err = l.command.Wait()
+	err := l.command.Wait()
 	if err = errors.Join(err, json.Unmarshal(l.report.Bytes(), &report)); err != nil {
-		return report, fmt.Errorf("kshard-bench run: %w: %s", err, log[max(len(log)-500, 0):])
+		return fmt.Errorf("kshard-bench run: %w: %s", err, log[max(len(log)-500, 0):])
 	}
 	getSecond := func(index int) int { return int(l.periods[index].startTime.Sub(report.StartTime).Seconds()) }
 	for index, next := range l.periods[:len(l.periods)-1] {
@@ -96,7 +99,7 @@ func (l *checkedLoad) finishLoad() (report workload.Report, err error) {
 		fmt.Println()
 	}
 	fmt.Printf("checked %d reads and %d writes: %d violations\n", report.Operations[workload.Read].Count, report.Operations[workload.Write].Count, report.Check.ViolationCount)
-	return report, nil
+	return nil
 }
 
 // summarizeTimeline covers the operations that ended from startSecond until before endSecond.
@@ -120,38 +123,12 @@ func summarizeTimeline(timeline []workload.TimelineEntry, operation string, star
 	return fmt.Sprintf("%d/%d (%d errors)", p99, maxLatency, errorCount)
 }
 
-// loseZoneUnderLoad kills all nodes of the first zone, gateways included, and starts them again.
-func (c *localCluster) loseZoneUnderLoad(ctx context.Context) error {
-	const failoverDuration = 2 * time.Second
-	load, err := c.startCheckedLoad(ctx, c.nodes)
+// runUnderLoad runs steps beside a checked load through all gateways.
+func (c *localCluster) runUnderLoad(ctx context.Context, steps func(*checkedLoad) error) error {
+	load, err := c.startCheckedLoad(ctx)
 	if err != nil {
 		return err
 	}
-	zone := c.listNodes(func(n *node) bool { return n.zone == c.nodes[0].zone })
-	runSteps := func() error {
-		load.startPeriod("before")
-		if err := c.printUsage(ctx, "loaded", c.options.phaseDuration); err != nil {
-			return err
-		}
-		load.startPeriod("failover")
-		c.stopNodes(zone, syscall.SIGKILL)
-		if err := sleepFor(ctx, failoverDuration); err != nil {
-			return err
-		}
-		load.startPeriod("zone down")
-		if err := c.printUsage(ctx, "zone down", c.options.phaseDuration); err != nil {
-			return err
-		}
-		load.startPeriod("return")
-		startTime := time.Now()
-		if err := errors.Join(c.startNodes(ctx, zone), c.waitUntilReady(ctx, zone)); err != nil {
-			return err
-		}
-		fmt.Printf("the zone returned in %.1f s\n", time.Since(startTime).Seconds())
-		load.startPeriod("after")
-		return sleepFor(ctx, c.options.phaseDuration)
-	}
-	stepError := runSteps()
-	_, err = load.finishLoad()
-	return errors.Join(stepError, err)
+	err = steps(load)
+	return errors.Join(err, load.finishLoad())
 }

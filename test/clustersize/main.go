@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command clustersize measures a large cluster of real processes on one machine: how long it takes to form, what its idle
-// nodes cost, and whether a checked load survives the loss and return of a zone. docs/performance.md has the results.
+// nodes cost, and whether a checked load survives the loss and return of a zone and a restart by zone. docs/performance.md has the results.
 package main
 
 import (
@@ -28,8 +28,9 @@ type options struct {
 
 // phases run on a cluster that has formed and has split its keys over all shards.
 var phases = map[string]func(*localCluster, context.Context) error{
-	"idle":      (*localCluster).measureIdleCost,
-	"zone-loss": (*localCluster).loseZoneUnderLoad,
+	"idle":         (*localCluster).measureIdleCost,
+	"zone-restart": (*localCluster).restartByZone,
+	"zone-loss":    (*localCluster).loseZoneUnderLoad,
 }
 
 func main() {
@@ -47,7 +48,7 @@ func main() {
 	pflag.DurationVar(&o.timeout, "timeout", 2*time.Minute, "the timeout of each wait for the cluster")
 	pflag.DurationVar(&o.idleDelay, "idle-delay", 25*time.Second, "the time without requests before the idle cost is measured")
 	pflag.DurationVar(&o.phaseDuration, "duration", 10*time.Second, "the length of the idle measurement, and of the load before, during and after the loss of the zone")
-	pflag.StringSliceVar(&o.phases, "phases", []string{"idle", "zone-loss"}, "what to measure once the cluster has formed, in order")
+	pflag.StringSliceVar(&o.phases, "phases", []string{"idle", "zone-loss", "zone-restart"}, "what to measure once the cluster has formed, in order")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := runBenchmark(ctx, o)

@@ -41,6 +41,7 @@ var hazards = []hazard{
 	{name: "cache-forgets-evicted-keys"},
 	{name: "no-witness-check", fault: "old disk"},
 	{name: "commit-without-attestation", fault: "rollback at any moment"},
+	{name: "relay-confirms-without-witnesses", fault: "rollback at any moment"},
 	{name: "vote-without-attestation", fault: "rollback at any moment"},
 	{name: "acknowledgement-before-fsync"},
 
