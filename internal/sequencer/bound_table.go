@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
@@ -27,6 +28,13 @@ func (t *boundTable) getSet(key KeyHash) *boundSet {
 	return &t.sets[uint64(key)*uint64(len(t.sets))>>32]
 }
 
+// prefetchSets lets the cache misses of keys overlap.
+func (t *boundTable) prefetchSets(keys []KeyHash) {
+	for _, key := range keys {
+		cpucache.PrefetchObject(t.getSet(key))
+	}
+}
+
 func (t *boundTable) raiseBound(key KeyHash, bound domain.Revision) {
 	set, lowest := t.getSet(key), 0
 	for way := range wayCount {
@@ -46,6 +54,7 @@ func (t *boundTable) raiseBound(key KeyHash, bound domain.Revision) {
 }
 
 func (t *boundTable) listBounds(keys []KeyHash) []domain.Revision {
+	t.prefetchSets(keys)
 	bounds := make([]domain.Revision, len(keys))
 	for index, key := range keys {
 		set := t.getSet(key)
