@@ -61,9 +61,11 @@ type connection struct {
 	isClosing     bool          // belongs to the loop
 	isRetired     bool          // belongs to the loop; set once either end has sent a closeNotice
 
-	// mutex guards backlog and isQueueing, and is held during a direct write.
+	// mutex guards backlog, postponed and isQueueing, and is held during a direct write.
 	mutex   sync.Mutex
 	backlog net.Buffers
+	// postponed holds the frames that precede those of the next writeFrames.
+	postponed []byte
 	// isQueueing is set before the handshake ends and while writeBacklog runs.
 	isQueueing bool
 	queueSize  atomic.Int64 // bytes in backlog or being written from it
@@ -160,16 +162,30 @@ func (c *connection) reportClosed(err error) {
 
 // sendFrames sends messages without blocking. It keeps frames only if isOwned is true.
 func (c *connection) sendFrames(frames []byte, isOwned bool) {
-	c.silentCheckCount.CompareAndSwap(0, 1)
-	c.idleCheckCount.Store(0)
+	c.recordSend()
 	c.writeFrames(frames, isOwned)
 }
 
+func (c *connection) recordSend() {
+	c.silentCheckCount.CompareAndSwap(0, 1)
+	c.idleCheckCount.Store(0)
+}
+
 func (c *connection) writeFrames(frames []byte, isOwned bool) {
-	c.unacknowledgedCheckCount.Store(0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil {
+	if len(c.postponed) > 0 {
+		c.writeLocked(c.postponed, false)
+		c.postponed = c.postponed[:0]
+	}
+	if len(frames) > 0 {
+		c.writeLocked(frames, isOwned)
+	}
+}
+
+// writeLocked requires the mutex.
+func (c *connection) writeLocked(frames []byte, isOwned bool) {
+	if c.unacknowledgedCheckCount.Store(0); c.ctx.Err() != nil {
 		return
 	}
 	if !c.isQueueing && len(frames) <= maxDirectWriteSize {

@@ -54,6 +54,9 @@ type Options struct {
 	TotalQueueSize int
 	// IdleTimeout is the time without a message after which a connection closes. Zero selects 15 s.
 	IdleTimeout time.Duration
+	// WritesInParallel moves the writes of a batch with MinParallelWriteCount packets off the loop. That costs
+	// slightly more CPU, so it suits a node whose loop limits the cluster: a coordinator without another role.
+	WritesInParallel bool
 	// ThrottleTransfer, if set, receives the size of each read's frames, and may delay the next read.
 	ThrottleTransfer func(size int)
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
@@ -104,6 +107,8 @@ type Driver struct {
 	isPolled      bool
 	links         map[linkID]*link
 	dirtyLinks    []*link
+	// postponedWrites is empty except during flushLinks.
+	postponedWrites []*connection
 }
 
 // New returns a driver whose loop starts with Run. Until then, the caller may use Loop directly.

@@ -48,7 +48,7 @@ func (c *connection) closeIfNoticed() {
 func (c *connection) isFlushed() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isQueueing
+	return !c.isQueueing && len(c.postponed) == 0
 }
 
 func (d *Driver) sendCloseNotice(c *connection) {

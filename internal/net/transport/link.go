@@ -160,7 +160,7 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 	l.frames = frames
 	l.messageCount++
 	if !isBulk && len(frames) >= earlyFlushSize {
-		d.flushLink(l)
+		d.flushLink(l, false)
 	} else if !l.isDirty {
 		l.isDirty, d.dirtyLinks = true, append(d.dirtyLinks, l)
 	}
@@ -169,15 +169,20 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 // flushLinks ends a batch. It writes each link that has a due message, along with its deferred ones.
 func (d *Driver) flushLinks() {
 	isPaced, tickCount := d.Loop.GetTickInterval() > 0, d.Loop.GetTickCount()
+	postponesWrites := d.options.WritesInParallel && len(d.dirtyLinks) >= MinParallelWriteCount
 	d.dirtyLinks = slices.DeleteFunc(d.dirtyLinks, func(l *link) bool {
 		if l.isDirty = isPaced && l.dueTick > tickCount; !l.isDirty {
-			d.flushLink(l)
+			d.flushLink(l, postponesWrites)
 		}
 		return !l.isDirty
 	})
+	if len(d.postponedWrites) > 0 {
+		go writePostponed(d.postponedWrites)
+		d.postponedWrites = nil
+	}
 }
 
-func (d *Driver) flushLink(l *link) {
+func (d *Driver) flushLink(l *link, postponesWrite bool) {
 	if len(l.frames) == 0 || d.isStopped.Load() {
 		return
 	}
@@ -193,7 +198,12 @@ func (d *Driver) flushLink(l *link) {
 	} else {
 		d.ensureConnection(l)
 		d.Statistics.WriteCount.Add(1)
-		l.connections[0].sendFrames(l.frames, !isRetained)
+		if c := l.connections[0]; postponesWrite && len(l.frames) <= maxSmallMessageSize {
+			c.postponeFrames(l.frames)
+			d.postponedWrites = append(d.postponedWrites, c)
+		} else {
+			c.sendFrames(l.frames, !isRetained)
+		}
 	}
 	if l.frames, l.messageCount = l.frames[:0], 0; !isRetained {
 		l.frames = nil

@@ -160,6 +160,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		MaxHandshakes:  min(budget.getHandshakeCount(), p.descriptors.peerHandshakes),
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
+	self := p.options.File.FindNode(p.options.ID)
+	transportOptions.WritesInParallel = !self.HasRole(cluster.RoleStorage) && !self.HasRole(cluster.RoleGateway)
 	if loaded.peer != nil {
 		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.AuthorizePeer), loaded.peer.NewPeerDialConfig
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/transport"
 	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -22,6 +23,9 @@ const (
 	// sendCost and receiveCost are the loop's time for one write and one read of a socket; see journal/tick.md.
 	sendCost    = 12 * time.Microsecond
 	receiveCost = 7 * time.Microsecond
+	// handoffCost is the loop's time to wake another thread, and postponeCost that to pass it one packet.
+	handoffCost  = 10 * time.Microsecond
+	postponeCost = 300 * time.Nanosecond
 	// redialInterval is the time between two failed dials of a dead peer.
 	redialInterval   = 75 * time.Millisecond
 	pollsPerTick     = 8
@@ -72,6 +76,8 @@ type process struct {
 	dirtyLinks []*link
 	// wakeTime is the start of the next scheduled batch, or zero. busyTime is the end of the last one.
 	wakeTime, busyTime time.Duration
+	// writerBusyTime is the end of the parallel writes, for which the model has one thread.
+	writerBusyTime time.Duration
 }
 
 func (p *process) GetTime() time.Duration         { return p.cluster.world.GetTime() }
@@ -171,10 +177,14 @@ func (p *process) runBatch() {
 		p.busyTime += elapsed
 	}
 	isPaced, tickCount := p.loop.GetTickInterval() > 0, p.loop.GetTickCount()
+	isParallel := p.record.HasRole(cluster.RoleCoordinator) && len(p.dirtyLinks) >= transport.MinParallelWriteCount
+	if isParallel {
+		p.chargeSocketCall(handoffCost + postponeCost*time.Duration(len(p.dirtyLinks)))
+	}
 	p.dirtyLinks = slices.DeleteFunc(p.dirtyLinks, func(l *link) bool {
 		isDue := !isPaced || l.dueTick <= tickCount
 		if isDue {
-			p.flushLink(l)
+			p.flushLink(l, isParallel)
 		}
 		return isDue
 	})
@@ -190,7 +200,18 @@ func (p *process) chargeSocketCall(cost time.Duration) {
 	p.counters.socketDuration += cost
 }
 
-func (p *process) flushLink(l *link) {
+// chargeWrite returns the time at which the packet leaves.
+func (p *process) chargeWrite(isParallel bool) time.Duration {
+	if !isParallel {
+		p.chargeSocketCall(sendCost)
+		return p.busyTime
+	}
+	p.writerBusyTime = max(p.writerBusyTime, p.busyTime) + sendCost
+	p.counters.writerDuration += sendCost
+	return p.writerBusyTime
+}
+
+func (p *process) flushLink(l *link, isParallel bool) {
 	w, roundTrip := p.cluster.world, p.cluster.options.RoundTrip
 	frames, recipient, clusterID := l.frames, p.cluster.processes[l.peer-1], p.loop.GetClusterID()
 	l.frames = nil
@@ -206,8 +227,7 @@ func (p *process) flushLink(l *link) {
 		}
 	default:
 		p.counters.countPacket(l.peer)
-		p.chargeSocketCall(sendCost)
-		l.lastArrivalTime = max(l.lastArrivalTime, p.busyTime+w.DrawDuration(roundTrip*4/10, roundTrip*6/10))
+		l.lastArrivalTime = max(l.lastArrivalTime, p.chargeWrite(isParallel)+w.DrawDuration(roundTrip*4/10, roundTrip*6/10))
 		w.Schedule(l.lastArrivalTime-p.GetTime(), func() { recipient.postEvent(deliver) })
 	}
 }

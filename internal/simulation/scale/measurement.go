@@ -23,8 +23,8 @@ type counters struct {
 	messageCounts          [256]int
 	packetCount, byteCount int
 	peers                  map[domain.NodeID]struct{}
-	// protocolDuration is real time, and socketDuration is simulated time.
-	protocolDuration, socketDuration time.Duration
+	// protocolDuration is real time, and the others are simulated time: of the loop, and of the parallel writes.
+	protocolDuration, socketDuration, writerDuration time.Duration
 }
 
 func (c *counters) countPacket(peer domain.NodeID) {
@@ -90,6 +90,8 @@ type RoleCosts struct {
 	ProtocolCores float64
 	// MaxLoopUtilization is the highest fraction of the time that one node has spent in socket calls and protocol code.
 	MaxLoopUtilization float64
+	// MaxWriterUtilization is the same for the writes that run beside the loop.
+	MaxWriterUtilization float64
 	// TickCounts is the number of nodes by their current tick interval.
 	TickCounts map[time.Duration]int
 }
@@ -138,6 +140,7 @@ func (c *Cluster) computeCosts(role cluster.Role, seconds float64) RoleCosts {
 		costs.ByteRate += float64(p.counters.byteCount) / seconds
 		costs.ProtocolCores += p.counters.protocolDuration.Seconds() / seconds
 		costs.MaxLoopUtilization = max(costs.MaxLoopUtilization, (p.counters.protocolDuration+p.counters.socketDuration).Seconds()/seconds)
+		costs.MaxWriterUtilization = max(costs.MaxWriterUtilization, p.counters.writerDuration.Seconds()/seconds)
 		costs.MaxPeerCount = max(costs.MaxPeerCount, len(p.counters.peers))
 		for kind, count := range p.counters.messageCounts {
 			if count > 0 {
@@ -155,8 +158,8 @@ func (m *Measurement) Print(output io.Writer) {
 		costs := m.Roles[role]
 		nodeCount := float64(max(costs.NodeCount, 1))
 		packetRate, protocolCores = packetRate+costs.PacketRate, protocolCores+costs.ProtocolCores
-		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_loop_utilization=%.3f max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
-			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxPeerCount, costs.TickCounts)
+		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_loop_utilization=%.3f max_writer_utilization=%.3f max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
+			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxWriterUtilization, costs.MaxPeerCount, costs.TickCounts)
 		kinds := slices.Sorted(maps.Keys(costs.MessageRates))
 		slices.SortStableFunc(kinds, func(a, b string) int { return cmp.Compare(costs.MessageRates[b], costs.MessageRates[a]) })
 		for _, kind := range kinds[:min(len(kinds), printedKindCount)] {
