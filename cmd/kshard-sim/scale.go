@@ -76,9 +76,7 @@ var stepTypes = map[string]stepType{
 		return nil
 	}},
 	"restart": {"", "start the stopped nodes, and wait until they are ready", true, func(r scaleRun, _ []float64) error {
-		if err := r.RestartNodes(); err != nil {
-			return err
-		}
+		r.RestartNodes()
 		return r.WaitUntilReady()
 	}},
 	"status": {"", "print a summary of the cluster's status", false, printStatus},

@@ -33,7 +33,9 @@ const (
 	zoneCount    = 3
 	replicaCount = 3
 	// waitTimeout bounds the simulated time of a step that waits for the cluster.
-	waitTimeout          = 2 * time.Minute
+	waitTimeout = 2 * time.Minute
+	// startPeriod is the time over which the starts of nodes are spread. Their periodic messages would otherwise all coincide.
+	startPeriod          = time.Second
 	totalValueCacheBytes = 1 << 30
 )
 
@@ -73,7 +75,7 @@ type Cluster struct {
 	measurement
 }
 
-// Start starts all nodes. The cluster forms once simulated time passes, as in WaitUntilReady.
+// Start schedules the starts of all nodes. WaitUntilReady must precede the first request.
 func Start(options Options) (*Cluster, error) {
 	if min(options.CoordinatorCount, options.GatewayCount, options.ShardCount) < 1 || options.StorageNodeCount < replicaCount {
 		return nil, fmt.Errorf("a cluster needs a coordinator, a gateway, a shard and %d storage nodes", replicaCount)
@@ -87,11 +89,7 @@ func Start(options Options) (*Cluster, error) {
 	c.addRecords(cluster.RoleGateway, options.GatewayCount)
 	c.StartMeasurement()
 	for _, record := range c.records {
-		p, err := c.startProcess(record, vfs.NewCrashableMem(), world.BootRecord{})
-		if err != nil {
-			return nil, err
-		}
-		c.processes = append(c.processes, p)
+		c.processes = append(c.processes, c.startProcess(record, vfs.NewCrashableMem(), world.BootRecord{}))
 	}
 	c.generateLoad()
 	return c, nil
@@ -106,7 +104,7 @@ func (c *Cluster) addRecords(role cluster.Role, count int) {
 
 func getZone(index int) string { return fmt.Sprint("zone-", index%zoneCount) }
 
-func (c *Cluster) startProcess(record cluster.Node, fs *vfs.MemFS, bootRecord world.BootRecord) (*process, error) {
+func (c *Cluster) startProcess(record cluster.Node, fs *vfs.MemFS, bootRecord world.BootRecord) *process {
 	p := &process{cluster: c, record: record, fs: fs, bootRecord: bootRecord, links: map[domain.NodeID]*link{}}
 	p.profileLabels = pprof.WithLabels(context.Background(), pprof.Labels("role", fmt.Sprint(record.Roles[0])))
 	p.loop = eventloop.New(record.ID, p, rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), slog.New(logCounter{&c.measurement}))
@@ -124,12 +122,19 @@ func (c *Cluster) startProcess(record cluster.Node, fs *vfs.MemFS, bootRecord wo
 	if record.HasRole(cluster.RoleGateway) {
 		p.loop.SetTickSource(p)
 	}
-	var err error
-	if p.node, err = node.Start(p.loop, options); err != nil {
-		return nil, fmt.Errorf("start node %d: %w", record.ID, err)
-	}
-	p.postEvent(func() {})
-	return p, nil
+	c.world.Schedule(c.world.DrawDuration(0, startPeriod), func() {
+		var err error
+		if p.state != stateStarting {
+			return
+		}
+		if p.node, err = node.Start(p.loop, options); err != nil {
+			p.Halt(err)
+			return
+		}
+		p.state = stateRunning
+		p.postEvent(func() {})
+	})
+	return p
 }
 
 func (c *Cluster) recordError(err error) { c.err = cmp.Or(c.err, err) }
@@ -162,7 +167,12 @@ func (c *Cluster) waitUntil(interval time.Duration, check func() error) error {
 func (c *Cluster) WaitUntilReady() error {
 	return c.waitUntil(100*time.Millisecond, func() error {
 		for _, p := range c.processes {
-			if err := p.node.CheckReadiness(); err != nil && p.state == stateRunning {
+			if p.state == stateStarting {
+				return fmt.Errorf("node %d has not started", p.record.ID)
+			} else if p.state != stateRunning {
+				continue
+			}
+			if err := p.node.CheckReadiness(); err != nil {
 				return fmt.Errorf("node %d is not ready: %w", p.record.ID, err)
 			}
 		}
@@ -186,28 +196,26 @@ func (c *Cluster) StopNodes(isSilent bool, isSelected func(cluster.Node) bool) {
 func IsInFirstZone(record cluster.Node) bool { return record.Zone == getZone(0) }
 
 // RestartNodes starts all stopped nodes as after a loss of power.
-func (c *Cluster) RestartNodes() error {
+func (c *Cluster) RestartNodes() {
 	for index, p := range c.processes {
-		if p.state != stateRunning {
+		if p.state == stateKilled || p.state == stateSilent {
 			p.bootRecord.RestartMachine()
-			restarted, err := c.startProcess(p.record, p.fs.CrashClone(vfs.CrashCloneCfg{}), p.bootRecord)
-			if err != nil {
-				return err
-			}
+			restarted := c.startProcess(p.record, p.fs.CrashClone(vfs.CrashCloneCfg{}), p.bootRecord)
 			c.processes[index], c.retiredProcesses = restarted, append(c.retiredProcesses, p)
 		}
 	}
-	return nil
 }
 
 // Close releases the databases and goroutines of all processes.
 func (c *Cluster) Close() {
 	c.SetLoad(0, 0)
 	processes := slices.Concat(c.processes, c.retiredProcesses)
-	openCount := len(processes)
+	openCount := 0
 	for _, p := range processes {
-		p.startClosing()
-		p.postEvent(func() { p.node.Close(func() { openCount-- }) })
+		if p.startClosing(); p.node != nil {
+			openCount++
+			p.postEvent(func() { p.node.Close(func() { openCount-- }) })
+		}
 	}
 	c.world.RunUntil(time.Second, func() bool { return openCount == 0 })
 	for _, p := range processes {

@@ -35,7 +35,9 @@ const (
 type processState int
 
 const (
-	stateRunning processState = iota
+	// stateStarting refuses connections, and has no node yet.
+	stateStarting processState = iota
+	stateRunning
 	// stateKilled refuses connections.
 	stateKilled
 	// stateSilent drops all packets, as a machine without power or network does.
@@ -173,6 +175,7 @@ func (p *process) runBatch() {
 	}
 	deadline, hasDeadline := p.loop.FinishBatch()
 	elapsed := time.Since(startTime)
+	p.counters.maxBatchDuration = max(p.counters.maxBatchDuration, elapsed)
 	if p.counters.protocolDuration += elapsed; p.cluster.options.ChargesCoordinators && p.record.HasRole(cluster.RoleCoordinator) {
 		p.busyTime += elapsed
 	}
@@ -220,7 +223,7 @@ func (p *process) flushLink(l *link, isParallel bool) {
 	case p.state != stateRunning:
 	case recipient == p:
 		p.events = append(p.events, deliver)
-	case recipient.state == stateKilled:
+	case recipient.state == stateKilled || recipient.state == stateStarting:
 		if l.lastArrivalTime <= p.GetTime() {
 			l.lastArrivalTime = p.GetTime() + redialInterval
 			w.Schedule(redialInterval, func() { p.postEvent(func() { p.loop.DeliverDisconnect(l.peer) }) })

@@ -23,7 +23,8 @@ type counters struct {
 	messageCounts          [256]int
 	packetCount, byteCount int
 	peers                  map[domain.NodeID]struct{}
-	// protocolDuration is real time, and the others are simulated time: of the loop, and of the parallel writes.
+	maxBatchDuration       time.Duration
+	// maxBatchDuration and protocolDuration are real time, and the others are simulated time: of the loop, and of the parallel writes.
 	protocolDuration, socketDuration, writerDuration time.Duration
 }
 
@@ -92,6 +93,8 @@ type RoleCosts struct {
 	MaxLoopUtilization float64
 	// MaxWriterUtilization is the same for the writes that run beside the loop.
 	MaxWriterUtilization float64
+	// MaxBatchDuration is the longest real time of the protocol code in one batch.
+	MaxBatchDuration time.Duration
 	// TickCounts is the number of nodes by their current tick interval.
 	TickCounts map[time.Duration]int
 }
@@ -141,6 +144,7 @@ func (c *Cluster) computeCosts(role cluster.Role, seconds float64) RoleCosts {
 		costs.ProtocolCores += p.counters.protocolDuration.Seconds() / seconds
 		costs.MaxLoopUtilization = max(costs.MaxLoopUtilization, (p.counters.protocolDuration+p.counters.socketDuration).Seconds()/seconds)
 		costs.MaxWriterUtilization = max(costs.MaxWriterUtilization, p.counters.writerDuration.Seconds()/seconds)
+		costs.MaxBatchDuration = max(costs.MaxBatchDuration, p.counters.maxBatchDuration)
 		costs.MaxPeerCount = max(costs.MaxPeerCount, len(p.counters.peers))
 		for kind, count := range p.counters.messageCounts {
 			if count > 0 {
@@ -158,8 +162,9 @@ func (m *Measurement) Print(output io.Writer) {
 		costs := m.Roles[role]
 		nodeCount := float64(max(costs.NodeCount, 1))
 		packetRate, protocolCores = packetRate+costs.PacketRate, protocolCores+costs.ProtocolCores
-		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_loop_utilization=%.3f max_writer_utilization=%.3f max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
-			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxWriterUtilization, costs.MaxPeerCount, costs.TickCounts)
+		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_loop_utilization=%.3f max_writer_utilization=%.3f max_batch=%v max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
+			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxWriterUtilization,
+			costs.MaxBatchDuration.Round(10*time.Microsecond), costs.MaxPeerCount, costs.TickCounts)
 		kinds := slices.Sorted(maps.Keys(costs.MessageRates))
 		slices.SortStableFunc(kinds, func(a, b string) int { return cmp.Compare(costs.MessageRates[b], costs.MessageRates[a]) })
 		for _, kind := range kinds[:min(len(kinds), printedKindCount)] {
