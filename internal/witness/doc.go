@@ -8,6 +8,7 @@
 //
 // An LSN is attested once W verified witnesses have stored it. A coordinator is a witness of its own disk. A replica
 // sends a vote only once its LSN is attested, and a leader counts an acknowledgement only then, or when all members have the entry.
+// The LSNs of commits travel in batches; see batch.go.
 //
 // # The check at a start
 //

@@ -20,7 +20,8 @@ const (
 )
 
 func getLSNKey(disk domain.DiskID) string {
-	return lsnsKey + "/" + strconv.FormatUint(uint64(disk), 16)
+	var buffer [len(lsnsKey) + 17]byte
+	return string(strconv.AppendUint(append(buffer[:0], lsnsKey+"/"...), uint64(disk), 16))
 }
 
 // getIncarnationDisk returns the ID under which the incarnation number of the witness node is stored and merged, as a DurableLSN.Sequence.
@@ -105,8 +106,11 @@ func (s *store) writeChanges(log Log, hasDiskKeys bool) {
 	if s.hasNewDisk || !hasDiskKeys && len(s.changedDisks) > 0 {
 		log.AddValue(lsnsKey, codec.Append(nil, &lsnList{LSNs: s.listLSNs()}))
 	} else {
+		const maxRecordSize = 48
+		record := &lsnList{LSNs: make([]DurableLSN, 1)}
 		for disk := range s.changedDisks {
-			log.AddValue(getLSNKey(disk), codec.Append(nil, &lsnList{LSNs: []DurableLSN{s.lsns[disk]}}))
+			record.LSNs[0] = s.lsns[disk]
+			log.AddValue(getLSNKey(disk), codec.Append(make([]byte, 0, maxRecordSize), record))
 		}
 	}
 	if s.hasNewCoordinator {
