@@ -30,13 +30,14 @@ func newCertsCommand() *cobra.Command {
 	var isRenewing bool
 	command := &cobra.Command{
 		Use:   "certs --cluster-file FILE --output-dir DIR",
-		Short: "Create a CA and the node, client, admin and metrics certificates of a cluster",
+		Short: "Create a CA and the node, client, admin, reader and metrics certificates of a cluster",
 		Long: `Create a CA and the certificates of a cluster in DIR:
 
   ca.crt, ca.key            the CA; ca.key belongs on no node
   node-ID.crt, node-ID.key  one node, for peers, clients and metrics
   client.crt, client.key    the etcd API only, for API servers and etcdctl
   admin.crt, admin.key      the etcd API and admin commands
+  reader.crt, reader.key    reads, backups and status only
   metrics.crt, metrics.key  metrics and health checks only, for Prometheus
   gateway-hosts             the names from --gateway-host
 
@@ -144,7 +145,9 @@ func listIssuedGatewayHosts(authority *pki.Authority, file *config.File) ([]stri
 }
 
 func listSubjects(file *config.File, gatewayHosts []string) []pki.Subject {
-	subjects := []pki.Subject{{Name: "client", Unit: pki.ClientUnit}, {Name: "admin", Unit: pki.AdminUnit}, {Name: "metrics", Unit: pki.MetricsUnit}}
+	subjects := []pki.Subject{
+		{Name: "client", Unit: pki.ClientUnit}, {Name: "admin", Unit: pki.AdminUnit}, {Name: "reader", Unit: pki.ReaderUnit}, {Name: "metrics", Unit: pki.MetricsUnit},
+	}
 	for _, node := range file.Nodes {
 		subject := buildNodeSubject(node)
 		if node.ClientAddress != "" {

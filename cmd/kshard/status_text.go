@@ -68,6 +68,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		len(status.Nodes), len(status.Shards), selectText(status.IsBalancerEnabled, "on", "off"), status.CompactRevision)
 	fmt.Fprintf(output, "catalog: leader %d, replicas %s\n", status.Catalog.Leader, joinValues(status.Catalog.Replicas))
 	printVersions(output, status, rowLimit)
+	printBackups(output, status)
 	printProblems(output, status, rowLimit)
 
 	nodes, shards := status.Nodes, status.Shards

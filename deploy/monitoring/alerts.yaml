@@ -363,6 +363,20 @@ groups:
         annotations:
           summary: The cluster has no complete backup from the last 25 hours.
           action: Run kshard backup, and check the job that schedules it.
+      - alert: KshardContinuousBackupLags
+        expr: max by (job) (kshard_continuous_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A continuous backup lacks the writes of more than a minute.
+          action: Find it in kshard status, and read the output of its command. Remove a retired one with kshard cancel --backup.
+      - alert: KshardStandbyLags
+        expr: max by (job) (kshard_standby_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby lacks the writes of more than a minute.
+          action: Read the output of kshard restore --follow, and check the source's continuous backup.
       - record: kshard:affected
         expr: kshard_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {condition: certificate}

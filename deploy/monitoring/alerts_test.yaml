@@ -214,3 +214,17 @@ tests:
       - expr: *fired
         eval_time: 20m
         exp_samples: [{labels: '{alertname="KshardMemoryAboveLimit"}', value: 1}]
+
+  - name: a continuous backup stops
+    interval: 1m
+    input_series:
+      - {series: 'kshard_cluster_problems{job="kshard"}', values: 0x40}
+      - {series: 'kshard_continuous_backup_lag_seconds{job="kshard"}', values: 1x9 62+60x30}
+      - {series: 'kshard_standby_lag_seconds{job="kshard"}', values: 0x40}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 14m
+        exp_samples: []
+      - expr: *fired
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="KshardContinuousBackupLags"}', value: 1}]

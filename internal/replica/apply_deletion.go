@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -75,6 +76,20 @@ func (s *deletionState) findInterval(revision domain.Revision, isSelected func(k
 		}
 	}
 	return nil
+}
+
+// listIntervals returns the intervals of span with a revision above after and at or below the closed revision through.
+// isKnown is false while a deletion is undecided whose commit may be below through.
+func (s *deletionState) listIntervals(span keyspace.Span, after, through domain.Revision) (intervals []wire.HiddenInterval, isKnown bool) {
+	for index := len(s.Hidden) - 1; index >= 0 && after+1 < s.Hidden[index].End; index-- {
+		if interval := &s.Hidden[index]; interval.After < through && interval.Span.Overlaps(span) && !failpoint.IsEnabled("changes-hide-no-range-deletion") {
+			intervals = append(intervals, wire.HiddenInterval{After: interval.After, End: interval.End})
+		}
+	}
+	if !s.isFenced(span) || through <= s.Active.Revision {
+		return intervals, true
+	}
+	return append(intervals, wire.HiddenInterval{After: s.Active.Revision, End: through + 1}), s.Active.IsCommitted
 }
 
 // findEnd returns the revision that has finished deletion id, or zero if that has no interval.

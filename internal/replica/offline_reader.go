@@ -54,6 +54,7 @@ func (r *OfflineReader) ReadObjects() iter.Seq2[[]domain.KeyValue, error] {
 			}
 			reply.Elapsed = r.machine.applier.state.Elapsed
 			reply.ConvertDeadlines()
+			domain.ShiftDeadlines(reply.KeyValues, 0)
 			if !yield(slices.DeleteFunc(slices.Clone(reply.KeyValues), r.isDeleted), nil) || !reply.HasMore {
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -52,6 +53,15 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 		if request.Through > 0 {
 			through = min(through, request.Through)
 		}
+		var hidden []wire.HiddenInterval
+		var elapsed time.Duration
+		if request.IsForBackup {
+			var isKnown bool
+			if hidden, isKnown = r.state.deletions.listIntervals(request.Span, request.After, through); !isKnown {
+				return nil, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}}
+			}
+			elapsed = r.state.Elapsed
+		}
 		return func() (wire.ShardReply, error) {
 			if through <= request.After {
 				return &wire.ChangesReply{Through: request.After}, nil
@@ -59,6 +69,8 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 			reply, err := r.store.ReadChanges(request, through)
 			if errors.Is(err, mvcc.ErrRevisionTooLarge) {
 				return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.After + 2}, nil
+			} else if err == nil {
+				reply.Elapsed, reply.Hidden = elapsed, hidden
 			}
 			return reply, err
 		}, nil

@@ -18,7 +18,7 @@ import (
 
 func (w *lossyWorkload) sendDataCall(task *eventloop.Task, p *process, request ingest.Request) (reply ingest.Reply, err error) {
 	err = w.runProcessTask(task, p, func(task *eventloop.Task) error {
-		encoded, err := p.NewIngestServer().HandleCall(task, codec.Append(nil, &request), func(string) {})
+		encoded, err := p.NewIngestServer().HandleCall(task, codec.Append(nil, &request), false, func(string) {})
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ const (
 )
 
 // readOnlyMethods need no CallID, because they change nothing or are idempotent. Every other method gets one, also a future one.
-var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodListIndexes, MethodFindRevision, MethodTop, MethodErase}
+var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodListIndexes, MethodFindRevision, MethodFindAge, MethodTop, MethodErase}
 
 // NeedsCallID reports whether a call of method may change the cluster.
 func NeedsCallID(method string) bool { return !slices.Contains(readOnlyMethods, method) }

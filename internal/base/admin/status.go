@@ -27,7 +27,9 @@ type Status struct {
 	Indexes  []Index          `json:"indexes"`
 	Problems []Problem        `json:"problems"`
 	// UncountedSpans were not counted in time, so Types may lack some of their types.
-	UncountedSpans []keyspace.Route `json:"uncounted_spans,omitempty"`
+	UncountedSpans    []keyspace.Route   `json:"uncounted_spans,omitempty"`
+	ContinuousBackups []ContinuousBackup `json:"continuous_backups,omitempty"`
+	Standby           *Standby           `json:"standby,omitempty"`
 }
 
 // Node is one process of the cluster.

@@ -155,6 +155,10 @@ type State struct {
 	// LastBackupUnixTime is when the last complete backup of the current state started, in seconds by
 	// the clock of its machine, or zero. Only monitoring uses it.
 	LastBackupUnixTime int64 `json:"last_backup_unix_time,omitempty" since:"3"`
+	// ContinuousBackups has one element for each archive, in the order of their first reports.
+	ContinuousBackups []ContinuousBackup `json:"continuous_backups,omitempty" since:"6"`
+	// Standby belongs to the last ingest that has followed an archive; see GetStandby.
+	Standby *Standby `json:"standby,omitempty" since:"6"`
 
 	Settings  Settings  `json:"settings"`
 	Sequencer Sequencer `json:"sequencer"`

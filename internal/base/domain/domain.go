@@ -32,9 +32,18 @@ const CatalogShard ShardID = 0
 // MaxLeaseSeconds is the longest TTL that a gateway grants: about 285 years, as in etcd.
 const MaxLeaseSeconds = 9_000_000_000
 
-// ShiftDeadline returns the positive deadline plus offset, limited to the positive range of time.Duration.
+// ShiftDeadlines applies ShiftDeadline to the versions that have a TTL.
+func ShiftDeadlines(versions []KeyValue, offset time.Duration) {
+	for index := range versions {
+		if version := &versions[index]; version.Deadline != 0 {
+			version.Deadline = ShiftDeadline(version.Deadline, offset)
+		}
+	}
+}
+
+// ShiftDeadline returns deadline plus offset, limited to the positive range of time.Duration.
 func ShiftDeadline(deadline, offset time.Duration) time.Duration {
-	return max(deadline+min(offset, math.MaxInt64-deadline), 1)
+	return max(deadline+min(offset, math.MaxInt64-max(deadline, 0)), 1)
 }
 
 // NewReplicaID combines a positive serial number with the hosting node.

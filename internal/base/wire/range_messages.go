@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -107,14 +108,19 @@ func (m *ScanReply) GetNextKey() string {
 	return m.KeyValues[len(m.KeyValues)-1].Key + "\x00"
 }
 
-// ConvertDeadlines replaces each Deadline with the remaining TTL, which is positive even if overdue.
+// ConvertDeadlines applies the function of that name to KeyValues, once.
 func (m *ScanReply) ConvertDeadlines() {
-	for index := range m.KeyValues {
-		if kv := &m.KeyValues[index]; kv.Deadline != 0 {
-			kv.Deadline = max(kv.Deadline-m.Elapsed, 1)
+	ConvertDeadlines(m.KeyValues, m.Elapsed)
+	m.Elapsed = 0
+}
+
+// ConvertDeadlines turns each Deadline into the TTL that remains at a shard's time elapsed. That is negative for an overdue version.
+func ConvertDeadlines(versions []domain.KeyValue, elapsed time.Duration) {
+	for index := range versions {
+		if version := &versions[index]; version.Deadline != 0 {
+			version.Deadline = cmp.Or(version.Deadline-elapsed, -1)
 		}
 	}
-	m.Elapsed = 0
 }
 
 // Code implements codec.Coder.
@@ -155,6 +161,8 @@ type ChangesRequest struct {
 	MaxBytes        int64
 	// IsUrgent marks a read that replaces the events of a feed. It does not wait behind lists.
 	IsUrgent bool
+	// IsForBackup omits Event.Previous, and requests the reply's Elapsed and Hidden.
+	IsForBackup bool
 }
 
 // Code implements codec.Coder.
@@ -168,6 +176,9 @@ func (m *ChangesRequest) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.MaxBytes)
 	if c.HasVersion(codec.Version3) {
 		c.CodeBool(&m.IsUrgent)
+	}
+	if c.RequireVersion(codec.Version6, m.IsForBackup) {
+		c.CodeBool(&m.IsForBackup)
 	}
 }
 
@@ -183,6 +194,10 @@ type ChangesReply struct {
 	HasMore bool
 	// CompactRevision accompanies StatusCompacted and is above After+1.
 	CompactRevision domain.Revision
+	// Elapsed is as in ScanReply. Hidden has the intervals of range deletions that overlap the span and (After, Through].
+	// An unfinished one ends at Through+1.
+	Elapsed time.Duration
+	Hidden  []HiddenInterval
 }
 
 // Code implements codec.Coder.
@@ -192,6 +207,10 @@ func (m *ChangesReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Through)
 	c.CodeBool(&m.HasMore)
 	codec.CodeInt(c, &m.CompactRevision)
+	if c.RequireVersion(codec.Version6, m.Elapsed != 0 || len(m.Hidden) > 0) {
+		codec.CodeInt(c, &m.Elapsed)
+		codec.CodeList(c, &m.Hidden, (*HiddenInterval).Code)
+	}
 }
 
 // GetKind implements Message.

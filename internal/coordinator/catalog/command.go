@@ -81,6 +81,7 @@ var commandTypes = []Command{
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{}, StartDeletion{}, DecideDeletion{}, FinishDeletion{},
 	requestCompaction{}, SelectErasureRevision{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, CreateStartVersion{}, reserveLeases{}, SetIndex{},
+	ReportContinuousBackup{}, RemoveContinuousBackup{}, AdvanceStandby{},
 }
 
 func getCommandName(command Command) string {

@@ -15,7 +15,7 @@ func (t *transaction) advanceCompaction() {
 	if t.IsIngesting {
 		return
 	}
-	settings, revision := t.Settings, t.RequestedCompactRevision
+	settings, revision := t.Settings, t.limitToBackupHolds(t.RequestedCompactRevision)
 	if settings.MinRetention > 0 {
 		revision = min(revision, t.timeline.findRevision(settings.MinRetention))
 	}

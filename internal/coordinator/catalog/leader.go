@@ -164,6 +164,20 @@ func (c *Client) GetElapsedTime() time.Duration {
 	return c.leader.getElapsed()
 }
 
+// FindAge is the inverse of FindRevision. It errs toward a higher age, if any sample is as old as revision.
+func (c *Client) FindAge(revision domain.Revision) time.Duration {
+	if !c.IsLeader() {
+		return 0
+	}
+	samples := c.leader.termTimeline
+	if len(samples.Samples) == 0 || samples.Samples[0].Revision > revision {
+		samples.Samples = slices.Concat(c.machine.timeline.Samples, samples.Samples[:min(len(samples.Samples), 1)])
+		slices.SortFunc(samples.Samples, func(a, b sample) int { return cmp.Compare(a.Elapsed, b.Elapsed) })
+	}
+	samples.Elapsed = c.leader.getElapsed()
+	return samples.findAge(revision)
+}
+
 // FindRevision returns the highest revision that is known to be at least age old. It returns zero
 // if there is none, or if this node does not lead the catalog.
 func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {

@@ -48,6 +48,16 @@ func (l timeline) findRevision(age time.Duration) domain.Revision {
 	return 0
 }
 
+// findAge returns the age of the last sample at or below revision, or else of the first sample.
+func (l timeline) findAge(revision domain.Revision) (age time.Duration) {
+	for _, candidate := range slices.Backward(l.Samples) {
+		if age = l.Elapsed - candidate.Elapsed; candidate.Revision <= revision {
+			break
+		}
+	}
+	return age
+}
+
 // addSample returns the timeline with next, and without the samples at or below compactRevision.
 func (l timeline) addSample(next sample, compactRevision domain.Revision) timeline {
 	if next.Elapsed <= l.Elapsed {

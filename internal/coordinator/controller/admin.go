@@ -97,6 +97,8 @@ var adminHandlers = map[string]adminHandler{
 	admin.MethodRecoverShard:  newAdminHandler((*adminController).recoverShard),
 	admin.MethodFinishUpgrade: newAdminHandler((*adminController).finishUpgrade),
 	admin.MethodFindRevision:  newAdminHandler((*adminController).findRevision),
+	admin.MethodFindAge:       newAdminHandler((*adminController).findAge),
+	admin.MethodRemoveBackup:  newAdminHandler((*adminController).removeBackup),
 	admin.MethodRecordBackup:  newAdminHandler((*adminController).recordBackup),
 }
 

@@ -19,6 +19,19 @@ func (c *adminController) findRevision(_ *eventloop.Task, request admin.FindRevi
 	return revision, nil
 }
 
+func (c *adminController) findAge(_ *eventloop.Task, request admin.FindAgeRequest) (time.Duration, error) {
+	return c.Catalog.FindAge(request.Revision), nil
+}
+
+func (c *adminController) removeBackup(task *eventloop.Task, request admin.RemoveBackupRequest) (reply admin.CancelReply, err error) {
+	state := c.View.GetState()
+	if index := state.FindContinuousBackup(request.ArchiveID); index >= 0 {
+		reply.Cancelled = []string{fmt.Sprintf("the history hold and the monitoring of the continuous backup to %q", state.ContinuousBackups[index].Location)}
+		err = c.Catalog.ExecuteWithReply(task, reply, catalog.RemoveContinuousBackup{ArchiveID: request.ArchiveID})
+	}
+	return reply, err
+}
+
 func (c *adminController) recordBackup(task *eventloop.Task, request admin.RecordBackupRequest) (struct{}, error) {
 	_, err := c.Catalog.Execute(task, catalog.RecordBackup{UnixTime: request.StartTime.Unix()})
 	return struct{}{}, err

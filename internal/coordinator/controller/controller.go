@@ -47,6 +47,7 @@ type Catalog interface {
 	GetContact(node domain.NodeID) catalog.Contact
 	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalog.NodeVersion
 	FindRevision(age time.Duration) domain.Revision
+	FindAge(revision domain.Revision) time.Duration
 	GetHistoryAge() time.Duration
 	GetElapsedTime() time.Duration
 }

@@ -19,7 +19,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 			len(r.nodes.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
 	}
 	if state.IsIngesting {
-		outages = append(outages, admin.Problem{Description: "a restore or an import has not finished, so gateways refuse clients"})
+		outages = append(outages, describeIngestProblem(state))
 	}
 	outages = append(outages, listFillProblems(state, types)...)
 	outages = append(outages, r.listStallProblems(state, types)...)
@@ -71,6 +71,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 	}
 	risks = append(risks, listSequencerProblems(state)...)
 	risks = append(risks, listDeletionProblems(state)...)
+	risks = append(risks, listBackupProblems(state, r.loop.GetWallTime())...)
 	risks = append(risks, r.listSpaceProblems(state)...)
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)

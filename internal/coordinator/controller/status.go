@@ -66,6 +66,7 @@ func (r *statusReporter) describeCluster() admin.Status {
 		IsBalancerEnabled: state.Settings.IsBalancerEnabled, CompactRevision: state.CompactRevision,
 		Spans: append([]keyspace.Route{}, state.Routing...), Types: r.describeTypes(state), Rules: describeRules(state),
 		Shards: []admin.Shard{}, Moves: []admin.Move{}, Indexes: r.describeIndexes(),
+		ContinuousBackups: describeBackups(state, r.loop.GetWallTime()), Standby: describeStandby(state, r.loop.GetWallTime()),
 	}
 	for _, node := range state.Nodes {
 		status.Nodes = append(status.Nodes, r.describeNode(node))

@@ -29,18 +29,20 @@ type dataAction struct {
 	operation  string
 }
 
-type adminFunction func(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error)
+type adminFunction func(task *eventloop.Task, stream *grpcserver.Stream, message []byte, isReader bool) ([]byte, error)
 
-// newAdminMethod returns the handler of a call that, with TLS, needs an admin certificate.
+// newAdminMethod returns the handler of a call that, with TLS, needs an admin or a reader certificate.
 func (h *handler) newAdminMethod(method string, serve adminFunction) func(*grpcserver.Stream, []byte) error {
 	isAdmin := h.frontend.options.IsAdmin
 	return func(stream *grpcserver.Stream, message []byte) error {
-		if state := stream.GetTLSState(); state != nil && (isAdmin == nil || len(state.VerifiedChains) == 0 || !isAdmin(state.VerifiedChains[0][0])) {
+		certificate, hasTLS := stream.GetClientCertificate()
+		isReader := h.frontend.isReader(stream)
+		if hasTLS && !isReader && (isAdmin == nil || certificate == nil || !isAdmin(certificate)) {
 			h.runOnLoop(func() { h.frontend.logRefusal(stream) })
 			return errNotAdmin
 		}
 		request := bytes.Clone(message)
-		h.startTask(h.newCall(stream, kindRead, method, "", message), func(task *eventloop.Task) ([]byte, error) { return serve(task, stream, request) })
+		h.startTask(h.newCall(stream, kindRead, method, "", message), func(task *eventloop.Task) ([]byte, error) { return serve(task, stream, request, isReader) })
 		return nil
 	}
 }
@@ -53,9 +55,12 @@ func (f *Frontend) logRefusal(stream *grpcserver.Stream) {
 }
 
 // serveAdminCall logs an action before it runs, so that a crash cannot hide one that took effect.
-func (f *Frontend) serveAdminCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error) {
+func (f *Frontend) serveAdminCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte, isReader bool) ([]byte, error) {
 	request, _ := admin.DecodeRequest(message) // The controller reports a malformed request.
 	switch {
+	case isReader && !slices.Contains(readerMethods, request.Method):
+		f.logRefusal(stream)
+		return nil, errNotAdmin
 	case request.Method == admin.MethodTop:
 		return f.reportTraffic(task), nil
 	case slices.Contains(unloggedMethods, request.Method):
@@ -71,8 +76,8 @@ func (f *Frontend) serveAdminCall(task *eventloop.Task, stream *grpcserver.Strea
 }
 
 // serveDataCall logs each operation once per connection, since a backup makes thousands of calls.
-func (f *Frontend) serveDataCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error) {
-	return f.dependencies.CallData(task, message, func(operation string) {
+func (f *Frontend) serveDataCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte, isReader bool) ([]byte, error) {
+	return f.dependencies.CallData(task, message, isReader, func(operation string) {
 		action, logged := dataAction{stream.GetConnectionID(), operation}, f.diagnostics.loggedDataActions
 		if !logged[action] {
 			if len(logged) == maxLoggedDataActions {

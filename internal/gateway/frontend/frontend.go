@@ -64,7 +64,7 @@ type Dependencies struct {
 	// EraseCompactedValues is that of erasure.Driver.
 	EraseCompactedValues func(task *eventloop.Task) error
 	// CallData executes a request of a backup, a restore or an import (package ingest).
-	CallData func(task *eventloop.Task, request []byte, logOperation func(name string)) ([]byte, error)
+	CallData func(task *eventloop.Task, request []byte, isReader bool, logOperation func(name string)) ([]byte, error)
 	// ReserveLeases is that of catalog.Client.
 	ReserveLeases func(task *eventloop.Task, seconds, count int64) (int64, error)
 }
@@ -78,6 +78,8 @@ type Options struct {
 	// IsAdmin reports whether a verified client certificate may make admin calls. It must be safe
 	// for concurrent use. With TLS and no IsAdmin, nobody may; without TLS, everybody may.
 	IsAdmin func(*x509.Certificate) bool
+	// IsReader, if set, selects the certificates that may only read, back up and see the status, whatever IsAdmin says.
+	IsReader func(*x509.Certificate) bool
 	// ObserveCall, if set, runs on the loop for each call that reached admission, except watches.
 	// method is a name such as "Range", "List" or "Txn", and typeName is that of keyspace.Layout.
 	ObserveCall func(method, typeName string, code codes.Code, duration time.Duration)

@@ -65,6 +65,7 @@ func newHandler(f *Frontend) *handler {
 		admin.FullMethod:                         h.newAdminMethod("Admin", f.serveAdminCall),
 		admin.DataMethod:                         h.newAdminMethod("AdminData", f.serveDataCall),
 	} {
+		handle = f.restrictReaders(path, handle)
 		findKey := etcdwire.FindKeyInPrefix
 		if path == pb.KV_Txn_FullMethodName {
 			findKey = etcdwire.FindTxnKeyInPrefix

@@ -180,7 +180,9 @@ func TestTLSRequiresClientCertificate(t *testing.T) {
 	config := newTLSConfig(t)
 	f := startFixture(t, Options{TLSConfig: config})
 	_, stream := f.holdCall(f.ctx, t, f.newClient(t))
-	assert.Len(t, stream.GetTLSState().VerifiedChains, 1)
+	certificate, hasTLS := stream.GetClientCertificate()
+	assert.True(t, hasTLS)
+	assert.NotNil(t, certificate)
 
 	f.credentials = credentials.NewTLS(&tls.Config{RootCAs: config.RootCAs})
 	_, err := f.invokeMethod(f.newClient(t), "Echo", nil)

@@ -1,7 +1,7 @@
 package grpcserver
 
 import (
-	"crypto/tls"
+	"crypto/x509"
 	"sync/atomic"
 	"time"
 )
@@ -167,13 +167,12 @@ func (s *Stream) addTransferredBytes(byteCount int) {
 // GetConnectionID returns a number that is unique to the stream's connection within the server.
 func (s *Stream) GetConnectionID() uint64 { return s.connection.id }
 
-// GetTLSState returns the state of the client's TLS connection, or nil without TLS.
-func (s *Stream) GetTLSState() *tls.ConnectionState {
+// GetClientCertificate returns the client's verified certificate, or nil.
+func (s *Stream) GetClientCertificate() (certificate *x509.Certificate, hasTLS bool) {
 	if s.connection.session == nil {
-		return nil
+		return nil, false
 	}
-	state := s.connection.session.connection.ConnectionState()
-	return &state
+	return s.connection.session.certificate, true
 }
 
 // addOutput appends item to the queue.

@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -33,6 +34,7 @@ func adaptTLSConfig(config *tls.Config) *tls.Config {
 type tlsSession struct {
 	net.Conn
 	connection    *tls.Conn
+	certificate   *x509.Certificate
 	isDetached    bool
 	input, output []byte
 }
@@ -42,6 +44,9 @@ func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (
 	session.connection = tls.Server(session, config)
 	if err := session.connection.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	if chains := session.connection.ConnectionState().VerifiedChains; len(chains) > 0 {
+		session.certificate = chains[0][0]
 	}
 	return session, nil
 }

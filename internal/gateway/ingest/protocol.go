@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 const protocolVersion = 1
@@ -73,6 +74,15 @@ const (
 	CheckLeader
 	// ReadClock returns the gateway's wall clock in Revision, as microseconds since 1970; see Reply.GetClockReading.
 	ReadClock
+	// ReadRevision returns the current Revision, and State if that is newer than CatalogVersion.
+	ReadRevision
+	// ReadChanges returns as KeyValues the changes above After of the first part of Span, which ends at NextKey. They are
+	// complete through the reply's Revision, which is above After and at most that of the request. It sets Hidden, or only HasGap.
+	ReadChanges
+	// ReportBackup stores Backup in the catalog.
+	ReportBackup
+	// AdvanceStandby merges Standby into that of the catalog, and returns the result.
+	AdvanceStandby
 )
 
 // ImportWithoutHistory is the negative HistoryFloor of an import. A restore sends -1, as do the imports of release 0.4 and earlier.
@@ -80,7 +90,12 @@ const ImportWithoutHistory domain.Revision = -2
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
 func (o Operation) hasClusterID() bool {
-	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable, CheckLeader}, o)
+	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable, CheckLeader, ReadRevision, ReadChanges, ReportBackup}, o)
+}
+
+// isAllowedForReaders reports whether a backup needs the operation. None of those changes a key.
+func (o Operation) isAllowedForReaders() bool {
+	return slices.Contains([]Operation{Describe, ReadPage, FindReadable, CheckLeader, ReadClock, ReadRevision, ReadChanges, ReportBackup}, o)
 }
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each
@@ -95,6 +110,13 @@ type Request struct {
 	KeyValues              []domain.KeyValue
 	// AcceptsChecksums is ignored. The program of v0.5.0 sends it.
 	AcceptsChecksums bool
+	// AcceptsNegativeTTLs makes ReadPage report how long a version has been overdue, as ReadChanges always does.
+	AcceptsNegativeTTLs bool
+	After               domain.Revision
+	MaxBytes            int64
+	CatalogVersion      uint64
+	Backup              *cluster.ContinuousBackup
+	Standby             *cluster.Standby
 }
 
 // Code implements codec.Coder.
@@ -115,6 +137,14 @@ func (m *Request) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version4, m.AcceptsChecksums) {
 		c.CodeBool(&m.AcceptsChecksums)
 	}
+	if c.RequireVersion(codec.Version6, m.AcceptsNegativeTTLs || m.After != 0 || m.MaxBytes != 0 || m.CatalogVersion != 0 || m.Backup != nil || m.Standby != nil) {
+		c.CodeBool(&m.AcceptsNegativeTTLs)
+		codec.CodeInt(c, &m.After)
+		codec.CodeInt(c, &m.MaxBytes)
+		codec.CodeInt(c, &m.CatalogVersion)
+		c.CodeJSON(&m.Backup)
+		c.CodeJSON(&m.Standby)
+	}
 }
 
 // Reply is the result of a call. KeyValues are as in Request.
@@ -124,6 +154,11 @@ type Reply struct {
 	KeyValues []domain.KeyValue
 	// NextKey starts the next page. It is empty after the last page.
 	NextKey string
+	// Hidden has the revisions at which a range deletion is partly applied; see wire.ChangesReply.
+	Hidden []wire.HiddenInterval
+	// HasGap means that a compaction, a recovery or an ingest has removed requested changes.
+	HasGap  bool
+	Standby *cluster.Standby
 }
 
 // GetClockReading decodes the reply to a ReadClock call that took callDuration.
@@ -137,4 +172,9 @@ func (m *Reply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Revision)
 	codec.CodeList(c, &m.KeyValues, (*domain.KeyValue).Code)
 	c.CodeString(&m.NextKey)
+	if c.RequireVersion(codec.Version6, len(m.Hidden) > 0 || m.HasGap || m.Standby != nil) {
+		codec.CodeList(c, &m.Hidden, (*wire.HiddenInterval).Code)
+		c.CodeBool(&m.HasGap)
+		c.CodeJSON(&m.Standby)
+	}
 }

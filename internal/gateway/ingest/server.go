@@ -34,11 +34,14 @@ type Server struct {
 
 // HandleCall executes an encoded Request and returns the encoded Reply. An error is a gRPC status,
 // with the code Unavailable if the same call may succeed later, and Aborted if it may at a later revision.
-// logOperation runs before the operation.
-func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation func(name string)) ([]byte, error) {
+// logOperation runs before the operation. isReader restricts the caller to the operations of a backup.
+func (s Server) HandleCall(task *eventloop.Task, message []byte, isReader bool, logOperation func(name string)) ([]byte, error) {
 	var request Request
 	if err := codec.Decode(message, &request); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if isReader && !request.Operation.isAllowedForReaders() {
+		return nil, status.Errorf(codes.PermissionDenied, "kshard: operation %s requires an admin client certificate", request.Operation)
 	}
 	logOperation(request.Operation.String())
 	reply, err := s.Execute(task, &request)
@@ -52,7 +55,11 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation fu
 	var encoded []byte
 	task.RunInBackground(func() {
 		// A program before v0.5.0, whose undo has no fence, cannot decode this version, and stops before it writes.
-		encoded, err = codec.AppendInVersion(nil, codec.MinActiveVersion, &reply)
+		version := codec.MinActiveVersion
+		if request.Operation >= ReadRevision {
+			version = codec.Version6
+		}
+		encoded, err = codec.AppendInVersion(nil, version, &reply)
 	})
 	return encoded, err
 }
@@ -65,7 +72,18 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	if clusterID := s.View.GetState().ClusterID; request.Operation.hasClusterID() && request.ID != 0 && request.ID != clusterID {
 		return reply, fmt.Errorf("the command started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, clusterID)
 	}
+	if request.Operation >= ReadRevision && !task.Loop.IsVersionActive(codec.Version6) {
+		return reply, fmt.Errorf("operation %s needs format version %d; run `kshard finish-upgrade`", request.Operation, codec.Version6)
+	}
 	switch request.Operation {
+	case ReadRevision:
+		reply = s.readRevision(task, request)
+	case ReadChanges:
+		return s.readChanges(task, request)
+	case ReportBackup:
+		err = s.reportBackup(task, request)
+	case AdvanceStandby:
+		return s.advanceStandby(task, request)
 	case Describe:
 		reply.Revision = s.allocateRevision(task, 0)
 		reply.State, err = s.fetchState(task)
@@ -174,6 +192,9 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 	} else if errors.Is(err, gateway.ErrCompacted) {
 		err = fmt.Errorf("revision %d was compacted before the backup had read it; repeat the backup, and raise min_retention if this recurs", request.Revision)
 	}
+	if !request.AcceptsNegativeTTLs {
+		domain.ShiftDeadlines(page, 0)
+	}
 	return newPage(page, hasMore, span, request.Span), err
 }
 
@@ -193,6 +214,7 @@ func (s Server) scanShard(task *eventloop.Task, request wire.ScanRequest) (Reply
 		return Reply{}, newUnavailableError("the owner of key %q answered %q", span.Start, reply.Status)
 	}
 	reply.ConvertDeadlines()
+	domain.ShiftDeadlines(reply.KeyValues, 0)
 	return newPage(reply.KeyValues, reply.HasMore, span, request.Span), nil
 }
 

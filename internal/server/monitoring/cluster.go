@@ -78,6 +78,19 @@ func writeMoves(w writer, statistics *controller.Statistics, state *cluster.Stat
 	w.writeCounter("moves_failed_total", "Moves that this catalog leader has aborted because a shard failed.", statistics.FailedMoveCount)
 }
 
+func writeBackups(w writer, status *admin.Status) {
+	var backupLag, standbyLag float64
+	for _, backup := range status.ContinuousBackups {
+		backupLag = max(backupLag, backup.LagSeconds)
+	}
+	if status.Standby != nil {
+		standbyLag = status.Standby.LagSeconds
+	}
+	w.writeGauge("continuous_backups", "Continuous backups that have reported to the catalog.", float64(len(status.ContinuousBackups)))
+	w.writeGauge("continuous_backup_lag_seconds", "Highest age of the last state that a continuous backup can restore.", backupLag)
+	w.writeGauge("standby_lag_seconds", "Age of the state that a standby has stored; 0 in any other cluster.", standbyLag)
+}
+
 func writeHistory(w writer, state *cluster.State, age time.Duration) {
 	w.writeGauge("history_age_seconds", "Age of the oldest retained history.", age.Seconds())
 	w.writeGauge("history_min_retention_seconds", "The setting min_retention.", state.Settings.MinRetention.Seconds())

@@ -72,6 +72,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	if taken.Controller != nil {
 		writeCluster(w, taken.Controller)
 		writeMoves(w, taken.Controller, taken.State)
+		writeBackups(w, &taken.Controller.Status)
 		writeHistory(w, taken.State, taken.HistoryAge)
 	}
 }

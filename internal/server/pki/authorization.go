@@ -15,15 +15,20 @@ func AuthorizePeer(certificate *x509.Certificate) error { return CheckUnit(certi
 // AuthorizeClient accepts the certificates that may use the etcd API. It requires no unit, because an
 // API server's certificate often comes from a CA that sets none.
 func AuthorizeClient(certificate *x509.Certificate) error {
-	if CheckUnit(certificate, MetricsUnit) == nil {
+	if HasUnit(certificate, MetricsUnit) {
 		return fmt.Errorf("certificate %q has the organizational unit %s, which allows only metrics", certificate.Subject, MetricsUnit)
 	}
 	return nil
 }
 
+// HasUnit reports whether certificate has the organizational unit.
+func HasUnit(certificate *x509.Certificate, unit string) bool {
+	return slices.Contains(certificate.Subject.OrganizationalUnit, unit)
+}
+
 // CheckUnit returns an error unless certificate has the organizational unit.
 func CheckUnit(certificate *x509.Certificate, unit string) error {
-	if !slices.Contains(certificate.Subject.OrganizationalUnit, unit) {
+	if !HasUnit(certificate, unit) {
 		return fmt.Errorf("certificate %q lacks the organizational unit %s", certificate.Subject, unit)
 	}
 	return nil

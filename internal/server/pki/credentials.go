@@ -1,7 +1,8 @@
 // Package pki issues a cluster's certificates and builds its mutual TLS configurations.
 //
 // A certificate's organizational unit decides what its holder may do: NodeUnit allows node-to-node
-// connections, AdminUnit allows admin calls, and MetricsUnit allows nothing but metrics.
+// connections, AdminUnit allows admin calls, ReaderUnit allows only reads, backups and
+// status, and MetricsUnit allows nothing but metrics.
 // Any other trusted certificate may use the etcd API.
 //
 // Credentials own the loaded certificates, and are safe for concurrent use. The package has no other state.
@@ -25,6 +26,7 @@ const (
 	NodeUnit    = "kshard-node"
 	AdminUnit   = "kshard-admin"
 	ClientUnit  = "kshard-client"
+	ReaderUnit  = "kshard-reader"
 	MetricsUnit = "kshard-metrics"
 )
 

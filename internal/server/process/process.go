@@ -178,7 +178,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions, ThrottleTransfer: transportOptions.ThrottleTransfer,
 			MaxConnections: min(budget.connections, p.descriptors.clientConnections), MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
 			SlowRequestThreshold: p.options.SlowRequestThreshold, MaxHandshakes: budget.getClientHandshakeCount(),
-			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
+			IsAdmin:  func(certificate *x509.Certificate) bool { return pki.HasUnit(certificate, pki.AdminUnit) },
+			IsReader: func(certificate *x509.Certificate) bool { return pki.HasUnit(certificate, pki.ReaderUnit) },
 		}
 		p.calls = monitoring.NewCallRecorder()
 		options.ObserveCall = p.calls.ObserveCall

@@ -51,6 +51,7 @@ var hazards = []hazard{
 
 	// Restores.
 	{name: "resumption-of-finished-restore", fault: "concurrent restores"},
+	{name: "standby-advances-during-promotion", test: "TestPromotionFixesTheLimitOfAStandby"},
 	{name: "only-gateway-checks-history-floor", fault: "concurrent restores"},
 	{name: "feed-spans-ingest", fault: "concurrent restores"},
 	{name: "scan-ignores-ingest", fault: "concurrent restores"},
@@ -115,6 +116,7 @@ var hazards = []hazard{
 	{name: "move-drops-hidden-intervals", test: "TestCommittedRangeDeletionSurvivesCrashesAndMoves"},
 	{name: "request-passes-deletion-fence"},
 	{name: "recovered-shard-serves-deleted-keys", test: "TestRangeDeletionContinuesOnASurvivorWithoutTheFence"},
+	{name: "changes-hide-no-range-deletion", test: "TestChangesMarkTheRevisionsInsideARangeDeletion"},
 	{name: "range-deletion-raises-no-bound", test: "TestReplicaWithoutTheFenceServesNoPartOfARangeDeletion"},
 
 	// Recovery from a lost majority.

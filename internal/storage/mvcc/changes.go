@@ -135,9 +135,9 @@ func (i *versionIterator) copyChange(c change, values *arena) (domain.StoredVers
 }
 
 // readEvent takes from versions only what the cache lacks.
-func (s *Store) readEvent(c change, versions *versionIterator, values *arena) (event domain.Event, err error) {
+func (s *Store) readEvent(c change, omitsPrevious bool, versions *versionIterator, values *arena) (event domain.Event, err error) {
 	event.Current = domain.KeyValue{Key: c.key, ModRevision: c.revision}
-	hasCurrent, hasPrevious := c.isTombstone, c.isCreation
+	hasCurrent, hasPrevious := c.isTombstone, c.isCreation || omitsPrevious
 	// The cache may report a key as absent whose versions have been discarded since versions was opened.
 	if !hasCurrent {
 		event.Current, _ = s.cache.newKey(c.key).getVersion(c.revision, false)
@@ -201,7 +201,7 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 		if c.revision < compactRevision {
 			return 0, ErrCompacted
 		}
-		event, err := s.readEvent(c, versions, &values)
+		event, err := s.readEvent(c, request.IsForBackup, versions, &values)
 		if reply.Events = append(reply.Events, event); err == nil {
 			err = meter.addEvent(&event)
 		}
