@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
@@ -24,9 +26,13 @@ endpoints, a gateway may fail meanwhile.
 LOCATION is replaced only when the backup is complete, and only if it holds an earlier backup of the
 same cluster. A backup without objects never replaces one with objects.
 
---revision and --time save a past state, as far back as the retained history reaches.`,
+--revision and --time save a past state, as far back as the retained history reaches.
+
+With --continuous, LOCATION is a directory or a prefix. The command saves a base there, and then the
+changes of every second. Run it as a service: after a restart it continues where it stopped.`,
 		Example: `  kshard backup /var/backups/kshard.backup --endpoints 10.0.0.7:2379,10.0.0.8:2379 \
-    --cacert pki/ca.crt --cert pki/admin.crt --key pki/admin.key
+    --cacert pki/ca.crt --cert pki/reader.crt --key pki/reader.key
+  kshard backup s3://backups/production --continuous --endpoints 10.0.0.7:2379
   kshard backup before-deletion.backup --time 10m --endpoints 10.0.0.7:2379`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -37,9 +43,12 @@ same cluster. A backup without objects never replaces one with objects.
 	command.Flags().Var(&pastTime, "time", "save the state just before this time: RFC 3339, or a duration before now such as 10m")
 	command.Flags().BoolVar(&options.SkipsUnreachableShards, "skip-unreachable", false, "omit the shards that do not answer within 10 s, and name their keys")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
+	continuous := addContinuousFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if command.Flags().Changed("revision") && options.Revision <= 0 {
-			return fmt.Errorf("--revision is %d, but must be positive", options.Revision)
+		if err := cmp.Or(continuous.checkFlags(command), checkRevisionFlag(command, options.Revision)); err != nil {
+			return err
+		} else if continuous.isEnabled {
+			return continuous.runBackup(command, connection, arguments[0], key.key)
 		}
 		target, err := openTarget(command, arguments[0], key.key)
 		if err != nil {
@@ -55,7 +64,8 @@ same cluster. A backup without objects never replaces one with objects.
 		}
 		defer cluster.Close()
 		if pastTime.value != nil {
-			options.Revision, err = cluster.FindRevision(command.Context(), *pastTime.value)
+			options.Time = *pastTime.value
+			options.Revision, err = cluster.FindRevision(command.Context(), options.Time)
 			if err != nil {
 				return fmt.Errorf("--time %s: %w", &pastTime, err)
 			}
@@ -64,6 +74,13 @@ same cluster. A backup without objects never replaces one with objects.
 		return reporter.printResult("saved", result, err)
 	}
 	return command
+}
+
+func checkRevisionFlag(command *cobra.Command, revision domain.Revision) error {
+	if command.Flags().Changed("revision") && revision <= 0 {
+		return fmt.Errorf("--revision is %d, but must be positive", revision)
+	}
+	return nil
 }
 
 // pastTimeFlag is a flag value such as 2027-01-08T04:50:00Z or 10m. value is nil until it is set.

@@ -2,12 +2,15 @@ package main
 
 import (
 	"errors"
-	"io"
+	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
@@ -44,33 +47,44 @@ func (*keyFlag) Type() string { return "FILE" }
 func openTarget(command *cobra.Command, location string, key *encryption.Key) (target backup.Target, err error) {
 	target.Key = key
 	if location != standardStream {
-		target.Store, err = objectstore.Open(location)
+		if target.Store, err = objectstore.Open(location); err != nil {
+			return target, err
+		}
+		// A restore would prefer the single backup. Credentials that cannot list may still write one.
+		if bases, _ := (archive.Archive{Store: target.Store}).ListBases(command.Context()); len(bases) > 0 {
+			return target, fmt.Errorf("%q has a continuous backup; pass --continuous, or another location", target.Store)
+		}
 	} else if target.Stream = command.OutOrStdout(); term.IsTerminal(int(os.Stdout.Fd())) {
-		err = errors.New("standard output is a terminal; redirect it to a file or a pipe")
+		return target, errors.New("standard output is a terminal; redirect it to a file or a pipe")
 	}
-	return target, err
+	return target, nil
 }
 
-// openBackup copies a backup that is not a local file to a temporary one, since a restore reads it several times.
-func openBackup(command *cobra.Command, location string, key *encryption.Key) (*backup.File, error) {
-	input := command.InOrStdin()
-	if location != standardStream {
-		store, err := objectstore.Open(location)
-		if err != nil {
-			return nil, err
-		}
-		if path, isLocal := objectstore.GetLocalPath(store); isLocal {
-			return backup.OpenFile(path, key)
-		}
-		object, err := store.OpenObject(command.Context(), "")
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = object.Close() }()
-		input, location = object, store.String()
+func openArchive(location string, key *encryption.Key) (archive.Archive, error) {
+	if location == standardStream {
+		return archive.Archive{}, errors.New("a continuous backup needs a directory or an S3 prefix, not a standard stream")
 	}
-	return backup.CreateTemporaryFile(location, key, func(output io.Writer) error {
-		_, err := io.Copy(output, input)
-		return err
-	})
+	store, err := objectstore.Open(location)
+	return archive.Archive{Store: store, Key: key}, err
+}
+
+// openBackup returns the single backup at location, or the state of a continuous one that target selects.
+func openBackup(command *cobra.Command, location string, key *encryption.Key, target archive.Target) (file *backup.File, err error) {
+	if location == standardStream {
+		file, err = backup.CopyToTemporaryFile(location, command.InOrStdin(), key)
+	} else {
+		opened, openErr := openArchive(location, key)
+		if openErr != nil {
+			return nil, openErr
+		}
+		if file, err = backup.OpenObject(command.Context(), opened.Store, key); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
+			file, _, err = archive.Assembler{Archive: opened, Target: target, ReportMessage: newTransferReporter(command).ReportMessage}.AssembleFile(command.Context())
+			return file, err
+		}
+	}
+	if err == nil && target != (archive.Target{}) {
+		file.Close()
+		return nil, fmt.Errorf("--time and --revision need a continuous backup, but LOCATION has the single backup of revision %d", file.Manifest.Revision)
+	}
+	return file, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
@@ -74,7 +75,7 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 }
 
 func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, key *encryption.Key) (err error) {
-	r.file, err = openBackup(command, path, key)
+	r.file, err = openBackup(command, path, key, archive.Target{})
 	if err != nil {
 		return err
 	}

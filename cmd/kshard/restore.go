@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
@@ -16,9 +18,13 @@ func init() { addCommand(newRestoreCommand) }
 
 const minRevisionHelp = "a revision that no client's exceeds; continue above it, and do not check the clocks"
 
+const controllerManagerAdvice = "Stop every kube-controller-manager before you start the API servers: one that remembers deletions from after the backup would delete restored objects."
+
 type restoreFlags struct {
 	*connectionFlags
 	isVerifyOnly, isToEtcd, allowsPartial bool
+	isFollowing, isPromoting              bool
+	target                                archive.Target
 	bumpValidity                          time.Duration
 	minRevision                           int64
 	key                                   *keyFlag
@@ -27,7 +33,7 @@ type restoreFlags struct {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore (LOCATION | --abort)",
+		Use:   "restore (LOCATION | --promote | --abort)",
 		Short: "Load a backup into an empty cluster or etcd, or a part of it into a cluster in use",
 		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
 remaining TTLs, new revisions start above all earlier clusters', and old watches and continue
@@ -42,8 +48,12 @@ writes, which watches see. Nothing is deleted, and nothing is overwritten withou
 In both cases, stop every kube-controller-manager first. Its garbage collector remembers deleted
 owners, and would delete their restored dependents.
 
+From a continuous backup, the command takes the last state, or that of --time or --revision. With
+--follow, it keeps the cluster current as a standby, until --promote opens it to clients.
+
 ` + locationHelp,
 		Example: `  kshard restore kshard.backup --endpoints 10.0.0.7:2379
+  kshard restore s3://backups/production --time 2027-01-08T14:04:50Z --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --verify-only
   kshard restore kshard.backup --namespace shop --dry-run --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --to-etcd --endpoints 10.0.1.1:2379`,
@@ -55,18 +65,26 @@ owners, and would delete their restored dependents.
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
 	command.Flags().DurationVar(&flags.bumpValidity, "bump-validity", 5*time.Minute, "with --to-etcd, the time that you need to recreate etcd with the printed --bump-revision; the load ends no earlier")
 	command.Flags().BoolVar(&flags.allowsPartial, "allow-partial", false, "load a backup that has skipped unreachable shards")
+	var pastTime pastTimeFlag
+	command.Flags().Var(&pastTime, "time", "take a continuous backup's state just before this time: RFC 3339, or a duration before now such as 10m")
+	command.Flags().Int64Var((*int64)(&flags.target.Revision), "revision", 0, "take a continuous backup's state at this revision (a resourceVersion)")
+	command.Flags().BoolVar(&flags.isFollowing, "follow", false, "keep the cluster current with a continuous backup, and closed to clients")
+	command.Flags().BoolVar(&flags.isPromoting, "promote", false, "open a cluster that --follow has loaded; with LOCATION, first store the remaining changes")
+	command.MarkFlagsMutuallyExclusive("abort", "follow", "promote", "time", "revision")
 	flags.addAcceptFlag(command)
 	flags.merge = addMergeFlags(command)
 	for _, selector := range []string{"namespace", "prefix"} {
-		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", selector)
+		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "follow", "promote", selector)
 		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "min-revision", selector)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := flags.merge.parseSelection(); err != nil {
+		if err := cmp.Or(flags.merge.parseSelection(), checkRevisionFlag(command, flags.target.Revision)); err != nil {
 			return err
+		} else if pastTime.value != nil {
+			flags.target.Time = *pastTime.value
 		}
 		switch {
-		case *isAbort == (len(arguments) == 1):
+		case *isAbort == (len(arguments) == 1) && !flags.isPromoting:
 			return errors.New("pass either the LOCATION of a backup or --abort")
 		case command.Flags().Changed("bump-validity") && !flags.isToEtcd:
 			return errors.New("--bump-validity needs --to-etcd")
@@ -74,6 +92,8 @@ owners, and would delete their restored dependents.
 			return fmt.Errorf("--bump-validity is %v, but must be positive and at most %v", flags.bumpValidity, transfer.MaxBumpValidity)
 		case *isAbort:
 			return flags.runAbort(command)
+		case flags.isFollowing || flags.isPromoting:
+			return flags.runStandby(command, arguments)
 		}
 		return flags.runRestore(command, arguments[0])
 	}
@@ -82,7 +102,7 @@ owners, and would delete their restored dependents.
 
 func (f *restoreFlags) runRestore(command *cobra.Command, location string) error {
 	ctx, reporter := command.Context(), newTransferReporter(command)
-	file, err := openBackup(command, location, f.key.key)
+	file, err := openBackup(command, location, f.key.key, f.target)
 	if err != nil {
 		return err
 	}
@@ -114,7 +134,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, location string) error
 	}
 	result, err := cluster.Restore(ctx, file, domain.Revision(f.minRevision), reporter)
 	if err == nil {
-		reporter.ReportMessage("Stop every kube-controller-manager before you start the API servers: one that remembers deletions from after the backup would delete restored objects.")
+		reporter.ReportMessage(controllerManagerAdvice)
 	}
 	return reporter.printResult("restored", result, err)
 }

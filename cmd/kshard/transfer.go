@@ -28,6 +28,13 @@ func (c *connectionFlags) addAcceptFlag(command *cobra.Command) {
 	command.Flags().Var(c.checklist, "accept-unverified", "go on although the command cannot complete these checks, which its refusal names")
 }
 
+// reconnectCluster is connectCluster with a client of its own, which may reach a recovered cluster. It is safe for concurrent use.
+func (c *connectionFlags) reconnectCluster(ctx context.Context) (*transfer.Cluster, error) {
+	flags := *c
+	flags.client = nil
+	return flags.connectCluster(ctx)
+}
+
 // connectEtcd is connectCluster for flags that name an etcd cluster.
 func (c *connectionFlags) connectEtcd(ctx context.Context) (*transfer.Etcd, error) {
 	tlsConfig, err := c.loadTLSConfig()

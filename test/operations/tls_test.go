@@ -3,9 +3,11 @@ package operations
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,6 +134,33 @@ func TestMutualTLS(t *testing.T) {
 		requireRefusal(t, d.getPeerAddress(3), config)
 		require.Contains(t, d.fetchMetricsWithTLS(t, 3, "metrics"), "kshard_peer_sent_messages_total")
 	})
+	t.Run("the reader certificate backs up and changes nothing", func(t *testing.T) {
+		ctx, reader, flags := harness.NewContext(t), d.connectWithTLS(t, 3, "reader"), d.listClientFlags(3, "reader")
+		requireValue(t, reader, "encrypted")
+		for _, operation := range []clientv3.Op{clientv3.OpPut(testKey, ""), clientv3.OpDelete(testKey), clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(testKey, "")}, nil)} {
+			require.ErrorContains(t, getError(reader.Do(ctx, operation)), "a reader certificate allows no change")
+		}
+		for _, err := range []error{getError(reader.Grant(ctx, 60)), getError(reader.Compact(ctx, 1)), getError(reader.Defragment(ctx, d.getClientAddress(3)))} {
+			require.ErrorContains(t, err, "a reader certificate allows no change")
+		}
+		path := d.getPath("reader.backup")
+		for _, arguments := range [][]string{{"status"}, {"backup", path}} {
+			harness.RequireCommand(t, harness.BuildKshard(t), append(arguments, flags...)...)
+		}
+		writer := harness.StartProcess(t, d.getPath("backup.log"), append([]string{harness.BuildKshard(t), "backup", d.getPath("archive"), "--continuous"}, flags...)...)
+		writer.WaitUntil(t, "the continuous backup has reported its base", func() error {
+			if output := harness.RequireCommand(t, d.binary, append([]string{"status"}, flags...)...); !strings.Contains(output, "restorable through") {
+				return errors.New(output)
+			}
+			return nil
+		})
+		writer.Stop(t)
+		require.NotContains(t, writer.ReadLog(t), "warning")
+		for _, arguments := range [][]string{{"restore", path}, {"erase"}, {"shard", "add"}, {"settings", "--min-retention=1s"}, {"cancel", "--backup=1"}} {
+			require.ErrorContains(t, getError(harness.RunCommand(ctx, harness.BuildKshard(t), append(arguments, flags...)...)), "requires an admin client certificate")
+		}
+		requireRefusal(t, d.getPeerAddress(3), d.loadTLSConfig(t, "reader"))
+	})
 	t.Run("an added node gets a certificate and joins", func(t *testing.T) {
 		d.roles = append(d.roles, harness.RoleGateway)
 		d.writeClusterFile(t)
@@ -156,3 +185,5 @@ func TestMutualTLS(t *testing.T) {
 		requireValue(t, d.connectWithTLS(t, 3, "client"), "encrypted")
 	})
 }
+
+func getError[T any](_ T, err error) error { return err }

@@ -1,6 +1,6 @@
 // Package backoff decides how long a node or a link that has failed stays without new work.
 //
-// Its types are values without a clock or a goroutine of their own.
+// Its types are values without a clock or a goroutine of their own. Only Sleep blocks.
 package backoff
 
 import (

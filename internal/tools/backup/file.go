@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
+	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
 // Pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
@@ -36,16 +38,46 @@ func OpenFile(path string, key *encryption.Key) (*File, error) {
 	return newFile(path, file, key)
 }
 
-// CreateTemporaryFile returns the backup that produce writes. It has no path, so its space is freed when the process ends.
-func CreateTemporaryFile(name string, key *encryption.Key, produce func(io.Writer) error) (*File, error) {
+// OpenObject is OpenFile for the object at the location of store. It copies a remote one, since a restore reads it several times.
+func OpenObject(ctx context.Context, store objectstore.Store, key *encryption.Key) (*File, error) {
+	if path, isLocal := objectstore.GetLocalPath(store); isLocal {
+		return OpenFile(path, key)
+	}
+	object, err := store.OpenObject(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = object.Close() }()
+	return CopyToTemporaryFile(store.String(), object, key)
+}
+
+// CopyToTemporaryFile returns the backup in input.
+func CopyToTemporaryFile(name string, input io.Reader, key *encryption.Key) (*File, error) {
+	return CreateTemporaryFile(name, key, func(output io.Writer) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
+}
+
+// CreateUnlinkedFile returns a temporary file without a path, whose space is freed when the process ends.
+func CreateUnlinkedFile() (*os.File, error) {
 	file, err := os.CreateTemp("", "kshard-backup-")
 	if err != nil {
 		return nil, fmt.Errorf("%w; set TMPDIR to a directory with space for the backup", err)
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		err = produce(file)
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
+	return file, nil
+}
+
+// CreateTemporaryFile returns the backup that produce writes to an unlinked file.
+func CreateTemporaryFile(name string, key *encryption.Key, produce func(io.Writer) error) (*File, error) {
+	file, err := CreateUnlinkedFile()
 	if err != nil {
+		return nil, err
+	}
+	if err := produce(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return newFile(name, file, key)

@@ -80,8 +80,14 @@ func (b *block) Code(c *codec.Codec) {
 	}
 }
 
-// codeObject is separate from domain.KeyValue.Code, which may change with the node protocol.
 func codeObject(object *domain.KeyValue, c *codec.Codec) {
+	if CodeVersion(object, c); c.IsDecoding() && !object.IsLive() {
+		c.SetError(errors.New("an object has no version"))
+	}
+}
+
+// CodeVersion is separate from domain.KeyValue.Code, which may change with the node protocol.
+func CodeVersion(object *domain.KeyValue, c *codec.Codec) {
 	c.CodeString(&object.Key)
 	codec.CodeInt(c, &object.CreateRevision)
 	codec.CodeInt(c, &object.ModRevision)
@@ -90,7 +96,7 @@ func codeObject(object *domain.KeyValue, c *codec.Codec) {
 	codec.CodeInt(c, &object.Deadline)
 	c.CodeBytes(&object.Value)
 	// Failing early keeps a short, malformed block from allocating a long list.
-	if c.IsDecoding() && (object.Key == "" || object.Version <= 0) {
-		c.SetError(errors.New("an object has no key or no version"))
+	if c.IsDecoding() && (object.Key == "" || object.Version < 0) {
+		c.SetError(errors.New("an object has no key or a negative version"))
 	}
 }

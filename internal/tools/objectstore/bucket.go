@@ -48,9 +48,15 @@ func (s *bucketStore) convertError(operation, name string, err error) error {
 }
 
 func (s *bucketStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
+	if s.getKey(name) == "" {
+		return nil, fmt.Errorf("%q names a bucket and no object: %w", s, fs.ErrNotExist)
+	}
 	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.getKey(name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, s.convertError("read", name, err)
+	} else if name == "" && info.Size == 0 {
+		// Some servers and tools represent a prefix as an empty object.
+		return nil, s.convertError("read", name, cmp.Or(body.Close(), fs.ErrNotExist))
 	}
 	return &download{ReadCloser: body, open: func(offset int64) (body io.ReadCloser, err error) {
 		var options minio.GetObjectOptions

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -19,6 +20,8 @@ import (
 type BackupOptions struct {
 	// Revision, unless zero, is a past revision.
 	Revision domain.Revision
+	// Time is when the cluster was at Revision, or zero if that is unknown.
+	Time time.Time
 	// SkipsUnreachableShards allows a partial backup.
 	SkipsUnreachableShards bool
 }
@@ -46,16 +49,17 @@ func (c *Cluster) WriteBackup(ctx context.Context, target backup.Target, options
 		if len(manifest.MissingSpans) > 0 {
 			ReportMissingSpans(reporter, manifest)
 		}
+		stateTime, err := c.findStateTime(ctx, options)
 		result, isRepeatable := Result{Revision: revision}, true
-		if target.Stream != nil {
+		if err == nil && target.Stream != nil {
 			err = c.checkReadable(ctx, manifest)
 		}
 		if err == nil {
-			source := c.readObjectsOutside(ctx, newPageRequest(manifest), manifest.MissingSpans)
+			source := c.ReadSnapshot(ctx, manifest, stateTime)
 			err, isRepeatable = target.WriteBackup(ctx, manifest, reportPages(ctx, source, &result.Totals, reporter, "saving")), target.Stream == nil
 		}
 		if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
-			c.recordBackup(ctx, manifest.StartTime, reporter)
+			c.RecordBackup(ctx, manifest.StartTime, reporter.ReportMessage)
 		}
 		if !errors.Is(err, admin.ErrRevisionRefused) || !isRepeatable {
 			return result, err
@@ -64,7 +68,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, target backup.Target, options
 		if options.Revision == 0 {
 			var reply ingest.Reply
 			reply, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
-			c.state, c.revision = cmp.Or(reply.State, c.state), reply.Revision
+			c.state, c.revision, c.revisionTime = cmp.Or(reply.State, c.state), reply.Revision, time.Now()
 		} else {
 			options.Revision, err = c.findReadableRevision(ctx, manifest)
 		}
@@ -73,6 +77,27 @@ func (c *Cluster) WriteBackup(ctx context.Context, target backup.Target, options
 		}
 		reporter.ReportMessage("revision %d is inside a range delete; starting again at revision %d", revision, cmp.Or(options.Revision, c.revision))
 	}
+}
+
+// findStateTime returns when the cluster had the state that options select. A cluster in an earlier format cannot date a revision.
+func (c *Cluster) findStateTime(ctx context.Context, options BackupOptions) (time.Time, error) {
+	if options.Revision == 0 || c.state.GetFormatVersion() < codec.Version6 {
+		return c.revisionTime, nil
+	} else if !options.Time.IsZero() {
+		return options.Time, nil
+	}
+	var age time.Duration
+	err := c.callController(ctx, admin.MethodFindAge, admin.FindAgeRequest{Revision: options.Revision}, &age)
+	return time.Now().Add(-age), err
+}
+
+// ReadSnapshot returns the objects of manifest, with the TTLs that they had at stateTime.
+func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time) pages {
+	request := newPageRequest(manifest)
+	request.AcceptsNegativeTTLs = c.state.GetFormatVersion() >= codec.Version6
+	return observePages(c.readObjectsOutside(ctx, request, manifest.MissingSpans), func(page []domain.KeyValue) {
+		domain.ShiftDeadlines(page, time.Since(stateTime))
+	})
 }
 
 // findReadableRevision returns a revision before the range deletions that hide keys of manifest, except its MissingSpans.
@@ -94,7 +119,7 @@ func (c *Cluster) buildManifest(ctx context.Context, revision domain.Revision, a
 		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
 	}
 	if c.state.IsIngesting {
-		return manifest, errors.New("a restore or an import has not finished, so the cluster has no consistent state to back up")
+		return manifest, ErrIngesting
 	}
 	if oldest := max(c.state.CompactRevision, 1); revision < oldest || revision > c.revision {
 		return manifest, fmt.Errorf("revision %d is outside the retained history, which has the revisions %d to %d", revision, oldest, c.revision)
@@ -124,9 +149,9 @@ func (c *Cluster) checkReadable(ctx context.Context, manifest backup.Manifest) e
 	return err
 }
 
-// recordBackup only reports a failure, because the file is complete.
-func (c *Cluster) recordBackup(ctx context.Context, startTime time.Time, reporter Reporter) {
+// RecordBackup updates the monitoring. It only reports a failure, because the file is complete.
+func (c *Cluster) RecordBackup(ctx context.Context, startTime time.Time, reportMessage func(string, ...any)) {
 	if err := c.callController(ctx, admin.MethodRecordBackup, admin.RecordBackupRequest{StartTime: startTime}, nil); err != nil {
-		reporter.ReportMessage("warning: the backup is complete, but kshard_last_backup_timestamp_seconds was not updated: %v", err)
+		reportMessage("warning: the backup is complete, but kshard_last_backup_timestamp_seconds was not updated: %v", err)
 	}
 }

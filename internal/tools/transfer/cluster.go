@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,10 +37,11 @@ const (
 type Cluster struct {
 	// Checklist may be replaced before the first operation.
 	Checklist *Checklist
-	// state and revision are as of Connect.
-	state    *cluster.State
-	revision domain.Revision
-	gateways *admin.Client
+	// state and revision are as of Connect, which had them at revisionTime.
+	revisionTime time.Time
+	state        *cluster.State
+	revision     domain.Revision
+	gateways     *admin.Client
 	// callSlots limits the concurrent calls through gateways.
 	callSlots chan struct{}
 	timeout   time.Duration
@@ -68,9 +68,12 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 		c.Close()
 		return nil, err
 	}
-	c.state, c.revision, c.timeout = reply.State, reply.Revision, max(timeout, outageTimeout)
+	c.state, c.revision, c.revisionTime, c.timeout = reply.State, reply.Revision, time.Now(), max(timeout, outageTimeout)
 	return c, nil
 }
+
+// GetState returns the cluster's metadata as of Connect.
+func (c *Cluster) GetState() *cluster.State { return c.state }
 
 // Close releases the connections. No call may be running.
 func (c *Cluster) Close() {
@@ -131,10 +134,8 @@ func prefetchObjects(ctx context.Context, open func(context.Context) pages) page
 func decodeValues(source pages) pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range source {
-			for index := 0; err == nil && index < len(page); index++ {
-				if page[index].Value, err = payload.AppendVerified(nil, page[index].Key, page[index].Value); err != nil {
-					err = fmt.Errorf("key %q: %w", page[index].Key, err)
-				}
+			if err == nil {
+				err = decodePage(page)
 			}
 			if !yield(page, err) || err != nil {
 				return
@@ -143,15 +144,15 @@ func decodeValues(source pages) pages {
 	}
 }
 
-// beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.
-func (c *Cluster) beginIngest(ctx context.Context) (id uint64, err error) {
-	id = ingest.NewID(c.state.IngestID, rand.Uint32())
-	_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Begin, ID: id, PreviousID: c.state.IngestID})
-	return id, err
-}
-
-func (c *Cluster) storeVersions(ctx context.Context, id uint64, versions []domain.KeyValue) error {
-	return c.sendVersions(ctx, ingest.Request{Operation: ingest.Store, ID: id}, versions)
+func decodePage(page []domain.KeyValue) (err error) {
+	for index := range page {
+		if version := &page[index]; version.IsLive() {
+			if version.Value, err = payload.AppendVerified(nil, version.Key, version.Value); err != nil {
+				return fmt.Errorf("key %q: %w", version.Key, err)
+			}
+		}
+	}
+	return nil
 }
 
 // sendVersions sends versions in order, in as many copies of request as their size needs.
@@ -174,36 +175,4 @@ func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, vers
 		start, byteCount = index+1, 0
 	}
 	return nil
-}
-
-// checkEmpty accepts the data of an unfinished ingest, which the next one deletes.
-func (c *Cluster) checkEmpty(ctx context.Context) error {
-	if c.state.IsIngesting {
-		return nil
-	}
-	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.CheckEmpty})
-	return err
-}
-
-// Abort deletes the data of an unfinished restore or import and opens the empty cluster to clients.
-func (c *Cluster) Abort(ctx context.Context) error {
-	if !c.state.IsIngesting {
-		return errors.New("the cluster has no unfinished restore or import; nothing was changed")
-	}
-	id, err := c.beginIngest(ctx)
-	if err == nil {
-		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id})
-	}
-	if err != nil {
-		return fmt.Errorf("abort restore or import %x: %w\n`kshard status` shows whether one is still unfinished", c.state.IngestID, err)
-	}
-	return nil
-}
-
-// explainInterruption adds the remedy to an error that followed beginIngest.
-func explainInterruption(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w\nUnless a restore or an import has finished meanwhile, the cluster refuses clients. Repeat the command, or pass --abort to delete the partial data", err)
 }

@@ -42,7 +42,7 @@ func (e *Etcd) LoadFile(ctx context.Context, file *backup.File, options LoadOpti
 	if len(response.Kvs) > 0 {
 		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
 	}
-	clock, err := startFloorClock(getFloorEvidence(file.Manifest, options.MinRevision))
+	clock, err := startFloorClock(getFloorEvidence(file.Manifest.Ceiling, file.Manifest.StartTime, options.MinRevision))
 	if err != nil {
 		return Result{}, err
 	}
@@ -66,7 +66,7 @@ func (e *Etcd) LoadFile(ctx context.Context, file *backup.File, options LoadOpti
 }
 
 // checkBumpedRevision returns the instructions for the operator unless a load can use an etcd at revision.
-func checkBumpedRevision(revision domain.Revision, clock floorClock, validity time.Duration) error {
+func checkBumpedRevision(revision domain.Revision, clock FloorClock, validity time.Duration) error {
 	consequence := "resourceVersions would go backwards and running clients would miss changes"
 	if revision > clock.floor+cluster.CountRevisions(MaxBumpValidity+cluster.ClockTolerance) {
 		consequence = fmt.Sprintf("it is more than %v ahead of the clock and a later restore would continue below it", MaxBumpValidity)

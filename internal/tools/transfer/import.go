@@ -37,11 +37,11 @@ type importer struct {
 	ImportOptions
 	source *Etcd
 	target *Cluster
-	clock  floorClock
+	clock  FloorClock
 	// targetState is the result of the last refreshTargetState. The operator may change the settings.
 	targetState *cluster.State
 	reporter    Reporter
-	id          uint64
+	ingest      Ingest
 	watch       sourceWatch
 	copyScan    *etcdScan
 	revision    domain.Revision
@@ -98,14 +98,14 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	keys := observePages(checkScan.readLatestPages(ctx), func(page []domain.KeyValue) {
 		hasNamespaces = hasNamespaces || slices.ContainsFunc(page, func(object domain.KeyValue) bool { return strings.HasPrefix(object.Key, namespacePrefix) })
 	})
-	id, err := c.prepareIngest(ctx, keys, reporter)
+	begun, err := c.prepareIngest(ctx, keys, reporter)
 	if err != nil {
 		return Result{}, err
 	}
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
 	}
-	i := &importer{clock: clock, sizes: sizeCheck{cluster: c}, monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
+	i := &importer{clock: clock, sizes: sizeCheck{cluster: c}, monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, ingest: begun, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
 		return result, fmt.Errorf("%w\n%s", explainInterruption(err), i.releaseSource(ctx))
@@ -118,7 +118,7 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 
 func (i *importer) run(ctx context.Context) (result Result, err error) {
 	// No ingest has this ID. The call shows before the outage whether etcd permits it to change alarms.
-	err = i.source.removeFence(ctx, i.id+1)
+	err = i.source.removeFence(ctx, i.ingest.ID+1)
 	if err == nil && i.target.state.IsIngesting {
 		err = i.source.removeFence(ctx, i.target.state.IngestID)
 	}
@@ -170,12 +170,11 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
 	// An earlier cluster may have continued from the same source.
-	if _, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.clock.getRevision()}); err != nil {
+	if _, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.clock.GetRevision()}); err != nil {
 		return result, err
 	}
 	i.fence = fencePermanent
-	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
-	return result, err
+	return result, i.ingest.finish(ctx, i.revision, historyFloor)
 }
 
 func (i *importer) refreshTargetState(ctx context.Context) error {
@@ -237,7 +236,7 @@ func (i *importer) prepareVersions(ctx context.Context, versions []domain.KeyVal
 }
 
 func (i *importer) copySection(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
-	return i.target.storeSnapshot(ctx, i.id, func(yield func([]domain.KeyValue, error) bool) {
+	return i.ingest.storeSnapshot(ctx, func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range scan.readSection(ctx, i.revision, sectionDuration) {
 			if err == nil {
 				err = i.prepareVersions(ctx, page)

@@ -55,7 +55,7 @@ func (i *importer) storeChanges(ctx context.Context) error {
 	if err := i.prepareVersions(ctx, stored); err != nil {
 		return err
 	}
-	if err := i.target.storeVersions(ctx, i.id, stored); err != nil {
+	if err := i.ingest.StoreChanges(ctx, stored); err != nil {
 		return err
 	}
 	// A watch must expire rather than skip a merged event.

@@ -97,7 +97,7 @@ func (i *importer) addClockLags(ctx context.Context) error {
 	}
 	lags := map[domain.ShardID]time.Duration{}
 	for shard, key := range sampleKeys {
-		request := ingest.Request{Operation: ingest.ReadStored, ID: i.id, Span: keyspace.NewKeySpan(key), Revision: advanced.Revision, IsKeysOnly: true}
+		request := ingest.Request{Operation: ingest.ReadStored, ID: i.ingest.ID, Span: keyspace.NewKeySpan(key), Revision: advanced.Revision, IsKeysOnly: true}
 		for page, err := range i.target.readPages(ctx, request) {
 			if err != nil {
 				return fmt.Errorf("read the stored TTL of key %q: %w", key, err)
@@ -156,7 +156,7 @@ func (i *importer) sendDeadlines(ctx context.Context, keys []string) error {
 	for index, chunk := range chunks {
 		group.Go(func() error {
 			startTime := time.Now()
-			request := ingest.Request{Operation: ingest.SetDeadlines, ID: i.id}
+			request := ingest.Request{Operation: ingest.SetDeadlines, ID: i.ingest.ID}
 			for _, key := range chunk {
 				stored := i.leasedKeys[key]
 				request.KeyValues = append(request.KeyValues,

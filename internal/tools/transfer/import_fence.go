@@ -117,7 +117,7 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	}
 	i.fence = fenceRequested
 	i.reporter.ReportMessage("making etcd read-only with its CORRUPT alarm; if this command is killed, `kshard import --abort` with the same flags reverts that")
-	if i.fenceAttemptCount, err = i.source.changeFence(ctx, i.id, pb.AlarmRequest_ACTIVATE); err != nil {
+	if i.fenceAttemptCount, err = i.source.changeFence(ctx, i.ingest.ID, pb.AlarmRequest_ACTIVATE); err != nil {
 		return fmt.Errorf("activate the alarm: %w", err)
 	}
 	i.fence = fenceActive
@@ -127,7 +127,7 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 // isReplaced reports whether a later ingest.Begin has succeeded.
 func (i *importer) isReplaced(ctx context.Context) (bool, error) {
 	err := i.refreshTargetState(ctx)
-	return i.targetState.IngestID > i.id, err
+	return i.targetState.IngestID > i.ingest.ID, err
 }
 
 // verifyFence fails unless the source is still fenced at i.revision. Maintenance scripts often disarm all alarms.
@@ -142,7 +142,7 @@ func (i *importer) verifyFence(ctx context.Context) error {
 		return err
 	case current != i.revision:
 		return fmt.Errorf("another client disarmed the alarm, and revision %d was then written to etcd; stop that client and every API server, and import into an empty cluster", current)
-	case !slices.ContainsFunc(response.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.MemberID == getFenceID(i.id) }):
+	case !slices.ContainsFunc(response.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.MemberID == getFenceID(i.ingest.ID) }):
 		return errors.New("another client disarmed the alarm, so etcd accepts writes that kshard would lack")
 	}
 	return nil
@@ -159,7 +159,7 @@ func (i *importer) releaseSource(ctx context.Context) string {
 	if i.fence == fenceAbsent {
 		return "This command has not made etcd read-only"
 	}
-	if err := i.source.reopenForWrites(ctx, i.id); err != nil {
+	if err := i.source.reopenForWrites(ctx, i.ingest.ID); err != nil {
 		return err.Error()
 	}
 	if i.fence == fenceRequested || i.fenceAttemptCount > 1 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
 // apiServerRetention is the history that kube-apiserver keeps by default.
@@ -39,6 +38,5 @@ func (i *importer) limitHistory(ctx context.Context) error {
 		return err
 	}
 	i.historyFloor, i.discardedRevision = max(i.historyFloor, floor), floor-1
-	_, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.DiscardHistory, ID: i.id, Revision: i.discardedRevision})
-	return err
+	return i.ingest.DiscardHistory(ctx, i.discardedRevision)
 }

@@ -14,37 +14,45 @@ import (
 )
 
 // Restore loads file into the empty cluster, which then continues above minRevision and above every earlier
-// cluster; see cluster.SelectFloor. It changes nothing before it has checked the clocks and the whole file.
+// cluster; see cluster.SelectFloor.
 func (c *Cluster) Restore(ctx context.Context, file *backup.File, minRevision domain.Revision, reporter Reporter) (Result, error) {
-	result := Result{Revision: file.Manifest.Revision}
-	reading, err := c.readGatewayClock(ctx)
-	if err != nil {
-		return result, err
+	loaded, err := c.LoadFile(ctx, file, minRevision, reporter)
+	if err == nil {
+		err = explainInterruption(loaded.FinishWithoutHistory(ctx, loaded.clock.GetRevision()))
 	}
-	clock, err := startFloorClock(getFloorEvidence(file.Manifest, minRevision, reading))
-	if err != nil {
-		return result, err
+	return Result{Totals: loaded.Totals, Revision: file.Manifest.Revision}, err
+}
+
+// LoadedFile is an ingest that has stored a backup.
+type LoadedFile struct {
+	Ingest
+	Totals
+	clock FloorClock
+}
+
+// LoadFile is Restore, but leaves the cluster closed. It changes nothing before it has checked the clocks and the whole file.
+func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision domain.Revision, reporter Reporter) (loaded LoadedFile, err error) {
+	if loaded.clock, err = c.StartFloorClock(ctx, file.Manifest.Ceiling, file.Manifest.StartTime, minRevision); err != nil {
+		return loaded, err
 	}
 	if err := c.CheckKeyPrefix(file); err != nil {
-		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
+		return loaded, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
 	var expected setDigest
-	id, err := c.prepareIngest(ctx, observePages(file.ReadPages(), expected.addVersions), reporter)
+	begun, err := c.prepareIngest(ctx, observePages(file.ReadPages(), expected.addVersions), reporter)
 	if err != nil {
-		return result, err
+		return loaded, err
 	}
+	loaded.Ingest = begun
 	// In key order, all concurrent calls would wait for one shard.
-	if result.Totals, err = c.storeSnapshot(ctx, id, file.InterleavePages(maxCallCount), reporter); err == nil {
-		err = clock.waitForRevision(ctx, clock.floor)
+	if loaded.Totals, err = begun.storeSnapshot(ctx, file.InterleavePages(maxCallCount), reporter); err == nil {
+		err = loaded.clock.WaitForFloor(ctx)
 	}
 	if err == nil {
 		reporter.ReportMessage("verifying the stored keys")
-		err = c.verifyStoredVersions(ctx, id, clock.floor, &expected)
+		err = c.verifyStoredVersions(ctx, begun.ID, loaded.clock.floor, &expected)
 	}
-	if err == nil {
-		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: clock.getRevision(), HistoryFloor: -1})
-	}
-	return result, explainInterruption(err)
+	return loaded, explainInterruption(err)
 }
 
 // verifyStoredVersions compares the keys and revisions of the ingest id, which are all below floor, with expected.
@@ -86,9 +94,9 @@ func (c *Cluster) CheckKeyPrefix(file *backup.File) error {
 
 // prepareIngest checks the cluster and every object of source, spreads the large types over the
 // shards, and begins an ingest.
-func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Reporter) (id uint64, err error) {
-	if err := c.checkEmpty(ctx); err != nil {
-		return 0, err
+func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Reporter) (begun Ingest, err error) {
+	if err := c.CheckEmpty(ctx); err != nil {
+		return begun, err
 	}
 	sizes, limit := sizeProfile{layout: c.state.GetLayout()}, sizeCheck{cluster: c}
 	_, err = visitPages(ctx, source, 1, reporter, "checking", func(ctx context.Context, page []domain.KeyValue) error {
@@ -104,7 +112,7 @@ func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Repo
 		err = c.Checklist.checkBeforeWrites(reporter)
 	}
 	if err != nil {
-		return 0, err
+		return begun, err
 	}
 	routes := sizes.planRoutes(c.state)
 	if c.state.IsIngesting {
@@ -120,15 +128,8 @@ func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Repo
 	}
 	for _, route := range routes {
 		if _, err := c.callGateway(ctx, ingest.Request{Operation: ingest.MoveSpan, Span: route.Span, Shard: route.Shard}); err != nil {
-			return 0, err
+			return begun, err
 		}
 	}
 	return c.beginIngest(ctx)
-}
-
-// storeSnapshot stores pages concurrently, which is safe because each key occurs once.
-func (c *Cluster) storeSnapshot(ctx context.Context, id uint64, source pages, reporter Reporter) (Totals, error) {
-	return visitPages(ctx, source, maxCallCount, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
-		return c.storeVersions(ctx, id, page)
-	})
 }

@@ -35,7 +35,7 @@ func (i *importer) verifySection(ctx context.Context, scan *etcdScan, reporter R
 	if err != nil {
 		return Totals{}, err
 	}
-	request := ingest.Request{Operation: ingest.ReadStored, ID: i.id, Span: keyspace.Span{Start: scan.nextKey}, Revision: reply.Revision, IsKeysOnly: scan.isKeysOnly}
+	request := ingest.Request{Operation: ingest.ReadStored, ID: i.ingest.ID, Span: keyspace.Span{Start: scan.nextKey}, Revision: reply.Revision, IsKeysOnly: scan.isKeysOnly}
 	stored := prefetchObjects(ctx, func(ctx context.Context) pages {
 		return observePages(i.target.readPages(ctx, request), i.recordLeasedKeys)
 	})

@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+)
+
+// Base identifies the snapshot at the end of segment Sequence, as its name does.
+type Base struct {
+	Sequence uint64
+	Mark
+}
+
+func (b Base) getName() string {
+	return fmt.Sprintf("%s-%d-%d", formatSequence(b.Sequence), b.Revision, b.Time.UnixMicro())
+}
+
+func (b Base) String() string { return baseDirectory + "/" + b.getName() }
+
+// ListBases returns the bases in ascending order.
+func (a Archive) ListBases(ctx context.Context) (bases []Base, err error) {
+	names, err := a.Store.ListObjects(ctx, baseDirectory, "")
+	for _, name := range names {
+		var base Base
+		var microseconds int64
+		_, err := fmt.Sscanf(name, "%d-%d-%d", &base.Sequence, &base.Revision, &microseconds)
+		if base.Time = time.UnixMicro(microseconds).UTC(); err == nil && base.getName() == name {
+			bases = append(bases, base)
+		}
+	}
+	return bases, err
+}
+
+// WriteBase saves source, which is the state of manifest and that at the end of the published segment sequence.
+func (a Archive) WriteBase(ctx context.Context, sequence uint64, manifest backup.Manifest, source backup.Pages) error {
+	base := Base{sequence, Mark{manifest.Revision, manifest.StartTime}}
+	return a.Store.WriteObject(ctx, base.String(), ctx.Err, func(output io.Writer) error {
+		return a.Key.Encrypt(output, func(output io.Writer) error { return backup.WriteVerified(output, manifest, source) })
+	})
+}
+
+// baseReader streams one base.
+type baseReader struct {
+	*backup.Reader
+	base   Base
+	object *errorRecorder
+}
+
+// errorRecorder tells a failed download from a failed decryption.
+type errorRecorder struct {
+	io.ReadCloser
+	err error
+}
+
+func (r *errorRecorder) Read(data []byte) (int, error) {
+	count, err := r.ReadCloser.Read(data)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return count, err
+}
+
+func (a Archive) openBase(ctx context.Context, base Base) (*baseReader, error) {
+	object, err := a.Store.OpenObject(ctx, base.String())
+	if err != nil {
+		return nil, err
+	}
+	r := &baseReader{base: base, object: &errorRecorder{ReadCloser: object}}
+	plaintext, err := a.Key.Decrypt(r.object)
+	if err == nil {
+		r.Reader, err = backup.NewReader(plaintext)
+	}
+	if err == nil && (r.Manifest.Revision != base.Revision || len(r.Manifest.MissingSpans) > 0) {
+		err = newDamageError("the content is a partial backup, or one of revision %d", r.Manifest.Revision)
+	}
+	if err != nil {
+		r.close()
+		return nil, r.convertError(err)
+	}
+	return r, nil
+}
+
+func (r *baseReader) close() { _ = r.object.Close() }
+
+func (r *baseReader) convertError(err error) error {
+	if r.object.err != nil {
+		err = r.object.err
+	} else if !IsDamage(err) {
+		err = newDamageError("%v", err)
+	}
+	return fmt.Errorf("object %s: %w", r.base, err)
+}
+
+// readPage returns nil after the last page of an intact base.
+func (r *baseReader) readPage() (page []domain.KeyValue, err error) {
+	for len(page) == 0 {
+		if page, err = r.ReadObjects(); errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, r.convertError(err)
+		}
+	}
+	return page, nil
+}
+
+// CheckBase reads the manifest of base, and returns its Point if its segment or the next one confirms it.
+func (a Archive) CheckBase(ctx context.Context, base Base) (Point, error) {
+	reader, err := a.openBase(ctx, base)
+	if err != nil {
+		return Point{}, err
+	}
+	reader.close()
+	manifest := reader.Manifest
+	for _, sequence := range []uint64{base.Sequence, base.Sequence + 1} {
+		segment, err := a.ReadSegment(ctx, sequence)
+		if IsDamage(err) {
+			continue
+		} else if err != nil {
+			return Point{}, err
+		}
+		point := Point{ArchiveID: segment.ArchiveID, ClusterID: manifest.ClusterID}
+		point.Sequence, point.Revision, point.Ceiling, point.Time = base.Sequence, base.Revision, manifest.Ceiling, manifest.StartTime
+		if segment.ClusterID == manifest.ClusterID && sequence == base.Sequence && segment.Through == base.Revision {
+			point.digest = segment.Digest
+			return point, nil
+		} else if sequence > base.Sequence && point.checkSuccessor(segment) == nil {
+			return point, nil
+		}
+	}
+	return Point{}, fmt.Errorf("object %s: %w", base,
+		newDamageError("no segment confirms that this backup of cluster %x belongs here; to restore it by itself, pass its own URL", manifest.ClusterID))
+}
+
+// Prune deletes the objects that no restore to oldestTime or later needs, and the remains of interrupted uploads. No base may be in progress.
+func (a Archive) Prune(ctx context.Context, oldestTime time.Time) error {
+	bases, err := a.ListBases(ctx)
+	if err != nil {
+		return err
+	}
+	for index, base := range slices.Backward(bases) {
+		if base.Time.After(oldestTime) {
+			continue
+		}
+		if _, err = a.CheckBase(ctx, base); err == nil {
+			err = a.deleteEarlierObjects(ctx, bases[:index], base.Sequence)
+		}
+		if !IsDamage(err) {
+			break
+		}
+		err = nil
+	}
+	return errors.Join(err, a.Store.DeletePartialObjects(ctx, baseDirectory), a.Store.DeletePartialObjects(ctx, logDirectory))
+}
+
+// deleteEarlierObjects deletes bases first, so that an interruption leaves none without its segments.
+func (a Archive) deleteEarlierObjects(ctx context.Context, bases []Base, firstKeptSequence uint64) error {
+	var baseNames, segmentNames []string
+	for _, base := range bases {
+		baseNames = append(baseNames, base.getName())
+	}
+	if err := a.Store.DeleteObjects(ctx, baseDirectory, baseNames); err != nil {
+		return err
+	}
+	sequences, err := a.ListSegments(ctx, 0)
+	for _, sequence := range sequences {
+		if sequence < firstKeptSequence {
+			segmentNames = append(segmentNames, formatSequence(sequence))
+		}
+	}
+	return errors.Join(err, a.Store.DeleteObjects(ctx, logDirectory, segmentNames))
+}

@@ -1,0 +1,247 @@
+// Package continuous writes a cluster's changes and periodic bases to an archive.
+//
+// The command keeps no state of its own: each session continues from the archive's last segment. A session has four
+// goroutines, which share only a progress value:
+//
+//   - The sampler reads the cluster's revision every second, whatever the archive does.
+//   - The publisher reads the changes through the last sample from all shards, and creates the next segment. While the
+//     archive fails, it repeats that one upload, and the cluster's history is the buffer.
+//   - The maintainer checks the archive, writes bases and prunes, through its own connection.
+//   - The reporter tells the catalog the lag, and the history that the others need.
+//
+// The publisher is in one of these states:
+//
+//	waiting    until the last writer has been silent for takeoverDelay; an active one refuses this command
+//	starting   it publishes the first segment of a chain: in an empty archive, after a damaged head, or after a gap
+//	following  each segment continues at the last revision of the previous one
+//
+// The wait only decides which of two writers goes on. The archive's exclusive creation keeps the log consistent.
+package continuous
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+)
+
+const (
+	segmentInterval = time.Second
+	takeoverDelay   = 5 * segmentInterval / 2
+	retryDelay      = time.Second
+	// shutdownTimeout bounds the publication of the last changes after the context has ended.
+	shutdownTimeout = 10 * time.Second
+)
+
+// errOtherCluster refuses an archive that may be the last copy of another cluster.
+var errOtherCluster = errors.New("the location has the continuous backup of another cluster")
+
+// Options configure Run.
+type Options struct {
+	Archive archive.Archive
+	// Connect returns a new connection.
+	Connect func(context.Context) (*transfer.Cluster, error)
+	// Retention is how far back a restore must reach. BaseInterval is the longest time between two bases.
+	Retention, BaseInterval time.Duration
+	// ReportMessage must be safe for concurrent use.
+	ReportMessage func(format string, arguments ...any)
+}
+
+// Run backs up the cluster until ctx ends, and then publishes the remaining changes. Once it has published a segment, it
+// outlasts every failure except another writer or another cluster.
+func Run(ctx context.Context, options Options) error {
+	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancel) })()
+	for hasPublished := false; ; {
+		s := &session{Options: options, stopped: ctx.Done()}
+		err := s.run(workContext)
+		hasPublished = hasPublished || s.hasPublished
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return fmt.Errorf("stopped without the last changes: %w", err)
+		case err == nil || !hasPublished || errors.Is(err, archive.ErrOtherWriter) || errors.Is(err, errOtherCluster):
+			return err
+		}
+		options.ReportMessage("warning: %v; starting again", err)
+		time.Sleep(retryDelay)
+	}
+}
+
+// session lasts until a call to the cluster fails.
+type session struct {
+	Options
+	stopped  <-chan struct{}
+	cluster  *transfer.Cluster
+	sampler  *sampler
+	progress *progress
+	// The remaining fields belong to the publisher. last is the header of the last segment, and lastDigest its digest.
+	last         archive.Header
+	lastDigest   []byte
+	hasPublished bool
+}
+
+func (s *session) run(ctx context.Context) (err error) {
+	if s.cluster, err = s.Connect(ctx); err != nil {
+		return err
+	}
+	defer s.cluster.Close()
+	state := s.cluster.GetState()
+	if state.GetFormatVersion() < codec.Version6 {
+		return fmt.Errorf("a continuous backup needs format version %d; run `kshard finish-upgrade`", codec.Version6)
+	} else if state.IsIngesting {
+		return transfer.ErrIngesting
+	}
+	isFollowing, err := s.waitForArchive(ctx)
+	if err != nil {
+		return err
+	}
+	s.sampler, s.progress = newSampler(s.cluster), newProgress(s.last)
+	if isFollowing {
+		s.ReportMessage("continuing backup %x after revision %d", s.last.ArchiveID, s.last.Through)
+		s.sampler.addPastMarks(ctx, s.last.GetLastMark().Time)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.sampler.run(ctx, s.stopped) })
+	group.Go(func() error { return s.reportProgress(ctx) })
+	group.Go(func() error { return (&maintainer{Options: s.Options, progress: s.progress}).run(ctx) })
+	group.Go(func() error { return cmp.Or(s.publishSegments(ctx, isFollowing), errFinished) })
+	err = group.Wait()
+	if cancel(); errors.Is(err, errFinished) {
+		s.ReportMessage("stopped after revision %d", s.last.Through)
+		return nil
+	}
+	return err
+}
+
+var errFinished = errors.New("the publisher has finished")
+
+// waitForArchive sets s.last, and reports whether the next segment may continue it.
+func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err error) {
+	if err := s.Archive.CheckLocation(ctx); err != nil {
+		return false, err
+	}
+	// The upload of a killed writer may still complete, so one more segment proves nothing.
+	for range 2 {
+		lastSequence, head, err := s.Archive.FindHead(ctx)
+		if err != nil {
+			return false, fmt.Errorf("read the last segment of %q: %w", s.Archive.Store, err)
+		} else if head == nil {
+			s.last = archive.Header{ArchiveID: rand.Uint64()>>11 | 1}
+			return false, nil
+		}
+		state := s.cluster.GetState()
+		if head.ClusterID != state.ClusterID && !slices.Contains(state.FormerClusterIDs, head.ClusterID) {
+			return false, fmt.Errorf("%w, %x instead of %x; pass a new location", errOtherCluster, head.ClusterID, state.ClusterID)
+		}
+		if err := backoff.Sleep(ctx, min(time.Until(head.WriteTime.Add(takeoverDelay)), takeoverDelay)); err != nil {
+			return false, err
+		}
+		if added, err := s.Archive.ListSegments(ctx, lastSequence); err != nil {
+			return false, err
+		} else if len(added) > 0 {
+			continue
+		}
+		s.last, s.lastDigest = head.Header, head.Digest
+		switch s.last.Sequence = lastSequence; {
+		case head.Sequence != lastSequence:
+			s.ReportMessage("warning: the segments after revision %d are damaged; taking a new base", head.Through)
+		case head.ClusterID != state.ClusterID:
+			s.ReportMessage("warning: the catalog was recovered after revision %d; taking a new base", head.Through)
+		default:
+			return true, nil
+		}
+		return false, nil
+	}
+	return false, archive.ErrOtherWriter
+}
+
+// publishSegments returns nil once it has published the sampler's last mark.
+func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
+	for ; ; isFollowing = false {
+		if !isFollowing {
+			if err := s.startChain(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.followChanges(ctx); !errors.Is(err, transfer.ErrHistoryGap) {
+			return err
+		}
+		s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
+		if err := backoff.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) startChain(ctx context.Context) error {
+	mark, err := s.sampler.restartMarks(ctx)
+	if err != nil {
+		return err
+	}
+	s.last.StartSequence = s.last.Sequence + 1
+	return s.publishSegment(ctx, &archive.Segment{Header: archive.Header{After: mark.Revision, Through: mark.Revision, Marks: []archive.Mark{mark}}})
+}
+
+func (s *session) followChanges(ctx context.Context) error {
+	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, taken: s.last.Through, merged: s.last.Through}
+	for {
+		target, isOpen, err := s.sampler.waitForMark(ctx)
+		if err != nil || !isOpen {
+			return err
+		}
+		segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, target.Revision)
+		if err != nil {
+			return err
+		}
+		segment.Marks = slices.Concat([]archive.Mark{s.last.GetLastMark()}, s.sampler.takeMarks(s.last.Through, segment.Through))
+		if segment.Through == s.last.Through {
+			segment.Hidden = s.last.Hidden
+		}
+		if err := s.publishSegment(ctx, segment); err != nil {
+			return err
+		}
+	}
+}
+
+// publishSegment completes the header of segment. It repeats a failed upload, unless that is the session's first.
+func (s *session) publishSegment(ctx context.Context, segment *archive.Segment) error {
+	state := s.sampler.getState()
+	segment.ArchiveID, segment.ClusterID, segment.Ceiling = s.last.ArchiveID, state.ClusterID, max(state.Sequencer.Ceiling, segment.Through)
+	segment.Sequence, segment.StartSequence, segment.PreviousDigest, segment.WriteTime = s.last.Sequence+1, s.last.StartSequence, s.lastDigest, time.Now().UTC()
+	segment.BaseByteCount, segment.AddedByteCount = s.progress.addBytes(int64(archive.CountBytes(segment.Changes)))
+	upload, err := s.Archive.PrepareUpload(segment)
+	if err != nil {
+		return err
+	}
+	if err = upload.Publish(ctx); err == nil && !s.hasPublished {
+		err = upload.CheckExclusion(ctx)
+	}
+	if err != nil && s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) && ctx.Err() == nil {
+		s.ReportMessage("warning: %v; retrying", err)
+		for err != nil && !errors.Is(err, archive.ErrOtherWriter) && backoff.Sleep(ctx, retryDelay) == nil {
+			err = upload.Publish(ctx)
+		}
+		if err == nil {
+			s.ReportMessage("the location accepts segments again")
+			s.progress.requestCheck()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.last, s.lastDigest, s.hasPublished = segment.Header, segment.Digest, true
+	s.progress.setPublished(segment.Header)
+	return nil
+}

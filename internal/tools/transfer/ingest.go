@@ -1,0 +1,115 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+// ErrIngesting refuses a backup during an ingest.
+var ErrIngesting = errors.New("a restore or an import has not finished, so the cluster has no consistent state to back up")
+
+// Ingest is an unfinished restore, import or standby. It is safe for concurrent use.
+type Ingest struct {
+	Cluster *Cluster
+	ID      uint64
+}
+
+// beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.
+func (c *Cluster) beginIngest(ctx context.Context) (Ingest, error) {
+	id := ingest.NewID(c.state.IngestID, rand.Uint32())
+	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Begin, ID: id, PreviousID: c.state.IngestID})
+	return Ingest{c, id}, err
+}
+
+// storeSnapshot stores pages concurrently, which is safe because each key occurs once.
+func (i Ingest) storeSnapshot(ctx context.Context, source pages, reporter Reporter) (Totals, error) {
+	return visitPages(ctx, source, maxCallCount, reporter, "copying", i.storeVersions)
+}
+
+func (i Ingest) storeVersions(ctx context.Context, versions []domain.KeyValue) error {
+	return i.Cluster.sendVersions(ctx, ingest.Request{Operation: ingest.Store, ID: i.ID}, versions)
+}
+
+// StoreChanges stores the changes of each key in their order, and those of different keys concurrently. It may be repeated.
+func (i Ingest) StoreChanges(ctx context.Context, changes []domain.KeyValue) error {
+	const minLaneLength = 256
+	lanes := make([][]domain.KeyValue, min(len(changes)/minLaneLength+1, maxCallCount))
+	for _, change := range changes {
+		lane := &lanes[maphash.String(digestSeed, change.Key)%uint64(len(lanes))]
+		*lane = append(*lane, change)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, lane := range lanes {
+		group.Go(func() error { return i.storeVersions(ctx, lane) })
+	}
+	return group.Wait()
+}
+
+// DiscardHistory states that all versions through revision are stored, and that no history below it is needed.
+func (i Ingest) DiscardHistory(ctx context.Context, revision domain.Revision) error {
+	_, err := i.Cluster.callGateway(ctx, ingest.Request{Operation: ingest.DiscardHistory, ID: i.ID, Revision: revision})
+	return err
+}
+
+// AdvanceStandby merges proposal into the catalog's standby, and returns the result.
+func (i Ingest) AdvanceStandby(ctx context.Context, proposal cluster.Standby) (cluster.Standby, error) {
+	reply, err := i.Cluster.callGateway(ctx, ingest.Request{Operation: ingest.AdvanceStandby, Standby: &proposal})
+	if err != nil {
+		return cluster.Standby{}, err
+	} else if reply.Standby == nil {
+		return cluster.Standby{}, errors.New("the gateway sent no standby")
+	}
+	return *reply.Standby, nil
+}
+
+// FinishWithoutHistory opens the cluster above revision, and makes all earlier watches expire.
+func (i Ingest) FinishWithoutHistory(ctx context.Context, revision domain.Revision) error {
+	return i.finish(ctx, revision, -1)
+}
+
+// finish takes the fields of ingest.Finish.
+func (i Ingest) finish(ctx context.Context, revision, historyFloor domain.Revision) error {
+	_, err := i.Cluster.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.ID, Revision: revision, HistoryFloor: historyFloor})
+	return err
+}
+
+// CheckEmpty accepts the data of an unfinished ingest, which the next one deletes.
+func (c *Cluster) CheckEmpty(ctx context.Context) error {
+	if c.state.IsIngesting {
+		return nil
+	}
+	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.CheckEmpty})
+	return err
+}
+
+// Abort deletes the data of an unfinished restore or import and opens the empty cluster to clients.
+func (c *Cluster) Abort(ctx context.Context) error {
+	if !c.state.IsIngesting {
+		return errors.New("the cluster has no unfinished restore or import; nothing was changed")
+	}
+	empty, err := c.beginIngest(ctx)
+	if err == nil {
+		err = empty.finish(ctx, 0, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("abort restore or import %x: %w\n`kshard status` shows whether one is still unfinished", c.state.IngestID, err)
+	}
+	return nil
+}
+
+// explainInterruption adds the remedy to an error that followed beginIngest.
+func explainInterruption(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nUnless a restore or an import has finished meanwhile, the cluster refuses clients. Repeat the command, or pass --abort to delete the partial data", err)
+}
