@@ -29,6 +29,8 @@ type ShardStatistics struct {
 	IsWarm    bool
 	// MissCount is the number of point reads and writes that the cache has not answered.
 	MissCount uint64
+	// IndexedScanCount and UnindexedScanCount count the scans with a hint.
+	IndexedScanCount, UnindexedScanCount uint64
 	// ClosedLag is how long a scan or a feed has waited for a revision to close. Revisions close on
 	// demand, so the closed revision of an idle replica is old without any lag.
 	ClosedLag time.Duration
@@ -58,6 +60,7 @@ func (r *replica) getStatistics() ShardStatistics {
 		DiscardedRevision: r.state.DiscardedRevision, DiscardLag: r.discardLag.GetLag(),
 		IsWarm: r.store.IsWarm(), MissCount: r.store.GetMissCount(),
 	}
+	statistics.IndexedScanCount, statistics.UnindexedScanCount = r.store.GetHintedScanCounts()
 	if r.leader != nil {
 		statistics.ExpiryLag = r.leader.cleanup.expirer.getLag()
 	}

@@ -69,6 +69,8 @@ func writeShards(w writer, service *replica.Statistics) {
 		w.writeGauge("replica_expiry_lag_seconds", "Upper bound on the time by which a key has outlived its TTL. Zero on followers.", replica.ExpiryLag.Seconds())
 		w.writeGauge("replica_is_warm", "Whether the replica has loaded the value cache since it was opened.", convertBool(replica.IsWarm))
 		w.writeCounter("replica_cache_misses_total", "Point reads and writes that had to search the replica's database.", replica.MissCount)
+		w.writeCounter("replica_indexed_scans_total", "Scans with a selector that have used an index.", replica.IndexedScanCount)
+		w.writeCounter("replica_unindexed_scans_total", "Scans with a selector that have examined every key of their part of a type.", replica.UnindexedScanCount)
 		w.writeGauge("replica_feeds", "Subscriptions of gateways to the replica.", float64(replica.FeedCount))
 	}
 }

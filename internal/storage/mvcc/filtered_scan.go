@@ -48,8 +48,10 @@ func (m *matchScanner) readMatches(v *view) error {
 	m.remainingBytes = getByteLimit(m.request.MaxBytes)
 	cursor, err := objectindex.OpenCursor(v, m.request.Span, m.request.Revision, m.request.Hint)
 	if cursor != nil {
+		m.store.indexedScanCount.Add(1)
 		err = m.addIndexCandidates(cursor)
 	} else if err == nil {
+		m.store.unindexedScanCount.Add(1)
 		err = m.addBlockCandidates()
 	}
 	if err == nil {

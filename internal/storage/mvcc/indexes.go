@@ -39,3 +39,8 @@ func (w *Writer) PurgeIndexes(limit int) error {
 	}
 	return w.finishCall(w.store.indexes.PurgeEntries(limit))
 }
+
+// GetHintedScanCounts returns the numbers of scans with a hint since Open that have used an index, and that have not.
+func (s *Store) GetHintedScanCounts() (indexedCount, unindexedCount uint64) {
+	return s.indexedScanCount.Load(), s.unindexedScanCount.Load()
+}

@@ -50,7 +50,9 @@ type Store struct {
 	compaction   atomic.Pointer[compaction]
 	hasDeadlines atomic.Bool
 	missCount    atomic.Uint64
-	expiry       expiryCursor
+	// indexedScanCount and unindexedScanCount count the scans with a hint.
+	indexedScanCount, unindexedScanCount atomic.Uint64
+	expiry                               expiryCursor
 	// summaries changes after compaction has risen, and before Commit returns.
 	summaries blockSummaries
 	edges     atomic.Pointer[edgeCounts]
