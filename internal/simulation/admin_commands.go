@@ -17,7 +17,7 @@ var ruleRefusals = []string{"would leave", "does not exist", "is draining", "--o
 
 // runAdminCommands uses the admin API one command at a time, beside runOperator and the faults.
 func runAdminCommands(s *simulation, task *eventloop.Task) {
-	commands := []func(*simulation, *eventloop.Task){func(s *simulation, task *eventloop.Task) { fetchStatus(s, task) }, sendInvalidRequest, checkSettings, checkBackupCalls}
+	commands := []func(*simulation, *eventloop.Task){func(s *simulation, task *eventloop.Task) { fetchStatus(s, task) }, sendInvalidRequest, checkSettings, checkBackupCalls, changeIndex}
 	if commands = append(commands, commands[0], commands[0]); s.changesShards {
 		commands = append(commands, slices.Repeat([]func(*simulation, *eventloop.Task){addOrRemoveShard, addOrRemoveShard, placeKeys, placeKeys, drainNode}, 3)...)
 	}
@@ -133,6 +133,7 @@ func sendInvalidRequest(s *simulation, task *eventloop.Task) {
 		{admin.MethodDrainNode, admin.NodeRequest{Node: absentID}, "does not exist"},
 		{admin.MethodRemoveNode, admin.NodeRequest{Node: absentID}, "not registered"},
 		{admin.MethodCancel, admin.CancelRequest{Node: absentID}, "does not exist"},
+		{admin.MethodProgress, admin.Goal{Index: &domain.Index{Prefix: "/registry/secrets/", Name: "type"}}, "was cancelled"},
 		{admin.MethodSettings, admin.SettingsRequest{ReplicaCount: new(2)}, "replica count is 2"},
 		{admin.MethodProgress, admin.Goal{AddedShard: absentID}, "was cancelled"},
 	}...)

@@ -45,6 +45,13 @@ var hazards = []hazard{
 	{name: "vote-without-attestation", fault: "rollback at any moment"},
 	{name: "acknowledgement-before-fsync"},
 
+	// Indexes.
+	{name: "incomplete-index-is-read", fault: "index changes"},
+	{name: "index-serves-history-before-backfill", fault: "index changes"},
+	{name: "backfill-misses-updated-key", fault: "index changes"},
+	{name: "index-forgets-replaced-term", fault: "index changes"},
+	{name: "index-omits-opaque-values", fault: "index changes"},
+
 	// Disks of another cluster.
 	{name: "cluster-id-not-checked", fault: "foreign disk"},
 	{name: "first-coordinator-joined", fault: "foreign disk"},

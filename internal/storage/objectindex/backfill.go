@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -75,7 +76,8 @@ func (w *Writer) ApplyBackfillStep(step *BackfillStep, getLatest func(key string
 	}
 	// The versions that were replaced before their key was covered have no entries.
 	index := w.updateIndex(position)
-	index.BackfillCursor = step.NextCursor
-	index.CompleteRevision = lastRevision
+	if index.BackfillCursor = step.NextCursor; !failpoint.IsEnabled("index-serves-history-before-backfill") {
+		index.CompleteRevision = lastRevision
+	}
 	return nil
 }

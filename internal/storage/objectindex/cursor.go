@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
@@ -48,7 +49,7 @@ func OpenCursor(view View, span keyspace.Span, revision domain.Revision, hint *s
 	}
 	c := &Cursor{iterator: iterator, span: span, revision: revision}
 	for _, index := range state.Indexes {
-		isComplete := index.IsComplete()
+		isComplete := index.IsComplete() || failpoint.IsEnabled("incomplete-index-is-read")
 		if !isComplete || revision < index.CompleteRevision || !index.Definition.GetSpan().ContainsSpan(span) {
 			continue
 		}
@@ -72,7 +73,9 @@ func OpenCursor(view View, span keyspace.Span, revision domain.Revision, hint *s
 // listStreams returns a stream for each term that can pass requirement. It may stop once it has more than maxTermCount.
 func (c *Cursor) listStreams(index *Index, hintedAPIVersion string, requirement *selector.Requirement) (streams []termStream, err error) {
 	addStream := func(value term) { streams = append(streams, termStream{id: index.ID, term: value}) }
-	addStream(unknownTerm)
+	if !failpoint.IsEnabled("index-omits-opaque-values") {
+		addStream(unknownTerm)
+	}
 	for position, apiVersion := range index.apiVersions {
 		if hintedAPIVersion == "" || apiVersion == hintedAPIVersion {
 			for _, value := range requirement.Values {

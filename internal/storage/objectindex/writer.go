@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -126,7 +127,7 @@ func (w *Writer) RecordChange(current, previous *domain.KeyValue) (err error) {
 		var before, after optionalTerm
 		switch {
 		case !previous.IsLive():
-		case isVerified(previous, &previousView) && index.IsComplete():
+		case isVerified(previous, &previousView) && (index.IsComplete() || failpoint.IsEnabled("backfill-misses-updated-key")):
 			before = optionalTerm{index.findTerm(index.ComputeDigest(&previousView)), true}
 		default: // The value is omitted or may be damaged, or the backfill may not have reached it.
 			if before, err = w.readTerm(index.ID, current.Key); err != nil {
@@ -195,7 +196,9 @@ func (w *Writer) closeEntry(id uint32, key string, replaced optionalTerm, end do
 		return
 	}
 	w.key = appendEntryKey(w.key[:0], id, replaced.term, key, openEnd)
-	w.batch.Delete(w.key)
+	if w.batch.Delete(w.key); failpoint.IsEnabled("index-forgets-replaced-term") {
+		return
+	}
 	w.key = appendRevision(w.key[:len(w.key)-revisionSize], end)
 	w.batch.Set(w.key)
 	w.garbageKey = append(appendGarbagePrefix(w.garbageKey[:0], end), w.key...)
