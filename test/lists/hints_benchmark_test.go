@@ -33,14 +33,14 @@ func getPodKey(index int) string {
 	return fmt.Sprintf("%spod-%07d", getNamespacePrefix(index/7%benchmarkNamespaceCount), index)
 }
 
-// BenchmarkHints has 40,000 pods, or 4 million with harness.IsFullSize. Run it with -benchtime 1x.
-func BenchmarkHints(b *testing.B) {
+// startHintBenchmark loads 40,000 pods, or 4 million with harness.IsFullSize.
+func startHintBenchmark(b *testing.B, flags ...string) *hintBenchmark {
 	h := &hintBenchmark{B: b, podCount: 40_000}
 	if harness.IsFullSize() {
 		h.podCount = 4_000_000
 	}
 	h.nodeCount = h.podCount / podsPerNode
-	h.cluster = harness.StartCluster(b, harness.ClusterOptions{ShardCount: 10, GatewayCount: 4})
+	h.cluster = harness.StartCluster(b, harness.ClusterOptions{ShardCount: 10, GatewayCount: 4, Flags: flags})
 	var boundaries []string
 	for part := 1; part < 8; part++ {
 		boundaries = append(boundaries, getNamespace(part*benchmarkNamespaceCount/8))
@@ -50,6 +50,12 @@ func BenchmarkHints(b *testing.B) {
 		h.clients = append(h.clients, harness.NewClient(b, []string{endpoint}))
 	}
 	h.measure(fmt.Sprintf("load of %d bytes a pod", len(encodePod(0, 0))), h.loadPods)
+	return h
+}
+
+// BenchmarkHints measures filters without an index. Run it with -benchtime 1x.
+func BenchmarkHints(b *testing.B) {
+	h := startHintBenchmark(b)
 	for run := range 3 {
 		h.measure("list by label", func() string { return h.listGroup(run) })
 	}
@@ -115,7 +121,9 @@ func (h *hintBenchmark) listGroup(group int) string {
 
 func formatLatencies(latencies []time.Duration) string {
 	slices.Sort(latencies)
-	getQuantile := func(percent int) time.Duration { return latencies[(len(latencies)-1)*percent/100].Round(100 * time.Microsecond) }
+	getQuantile := func(percent int) time.Duration {
+		return latencies[(len(latencies)-1)*percent/100].Round(100 * time.Microsecond)
+	}
 	return fmt.Sprintf("(%d: p50 %v, p99 %v, max %v)", len(latencies), getQuantile(50), getQuantile(99), getQuantile(100))
 }
 
