@@ -17,9 +17,9 @@ const (
 	// An event caches at most maxCachedAttributeCount attributes, with values of at most maxAttributeBytes. Any
 	// other attribute is unknown, which bounds the time and the memory that hints can cost an event.
 	maxCachedAttributeCount, maxAttributeBytes = 16, 256
-	// A watcher examines events for about maxStepCost before it lets the loop run. An event costs 1 with its
-	// attributes cached, and otherwise 1 more for each parsedBytesPerCost of its size.
-	maxStepCost, parsedBytesPerCost = 1 << 16, 16
+	// A watcher examines events for about maxStepCost before it lets the loop run. An event costs 1 for each
+	// lookup, and 1 for each parsedBytesPerCost of its size if it has to be parsed.
+	maxStepCost, parsedBytesPerCost = 1 << 14, 64
 )
 
 // attributeReader extracts attributes from events, each once for all topics and watchers.
@@ -81,9 +81,6 @@ var bothSides = []int{0, 1}
 type hintFilter struct {
 	// keys has an element for each requirement.
 	keys []attributeKey
-	// candidates is set during a call from hintIndex.dispatchEvents. It has the ascending indexes of the only new
-	// events that can match.
-	candidates []int
 	membership indexMembership
 }
 
@@ -114,27 +111,16 @@ func (w *watcher) matchEvent(event *etcdwire.Event) bool {
 	})
 }
 
-// findCandidate returns the first index from start on whose event can match, or eventCount.
-func (f *hintFilter) findCandidate(start, eventCount int) int {
-	if f.candidates == nil {
-		return start
-	}
-	if position, _ := slices.BinarySearch(f.candidates, start); position < len(f.candidates) {
-		return f.candidates[position]
-	}
-	return eventCount
-}
-
 // selectMatches returns the matches among the events of the log from index start to end, and their size. It ends
 // between revisions, after maxSize or maxStepCost.
 func (w *watcher) selectMatches(start int, maxSize int64) (matches []*etcdwire.Event, size int64, end int) {
-	log, reader := &w.topic.Log, &w.topic.hub.attributes
+	log, reader, membership := &w.topic.Log, &w.topic.hub.attributes, &w.filter.membership
 	maxCost := reader.cost + maxStepCost
-	for end = w.filter.findCandidate(start, len(log.Events)); end < len(log.Events); end = w.filter.findCandidate(end+1, len(log.Events)) {
+	for end = membership.findCandidate(log, start); end < len(log.Events); end = membership.findCandidate(log, end+1) {
 		if end > start && (size >= maxSize || reader.cost >= maxCost) && log.GetRevision(end) != log.GetRevision(end-1) {
 			break
 		}
-		if reader.cost++; w.matchEvent(log.Events[end]) {
+		if reader.cost += 1 + len(membership.bucketKeys); w.matchEvent(log.Events[end]) {
 			matches, size = append(matches, log.Events[end]), size+log.GetOffset(end+1)-log.GetOffset(end)
 		}
 	}

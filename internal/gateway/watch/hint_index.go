@@ -2,20 +2,22 @@ package watch
 
 import (
 	"container/list"
-	"iter"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 // hintIndex finds the watchers of a topic that a new event can concern, without visiting the others. A watcher whose
 // hint lists the values of an attribute is registered under each. A live watcher advances with its topic, so one that is
-// not visited has skipped the event.
+// not visited has skipped the event. In the other direction, it finds the events of the log for a watcher that is behind.
 //
-// Invariant: each watcher of the topic is either in unindexed, or in the buckets of all values of one requirement.
+// Invariants:
+//   - Each watcher of the topic is either in unindexed, or in the buckets of all values of one requirement.
+//   - Each event of the log above attributeIndex.indexedAfter is in the revisions of its current and its previous value.
 type hintIndex struct {
 	unindexed []*watcher
 	// attributes are in the order of their creation. None is empty.
@@ -27,8 +29,13 @@ type attributeIndex struct {
 	// buckets and members hold *watcher. No bucket is empty.
 	buckets map[bucketKey]*list.List
 	members list.List
+	// revisions are ascending. They cover eventCount events, some of which the log may have dropped.
+	revisions    map[bucketKey][]domain.Revision
+	indexedAfter domain.Revision
+	eventCount   int
 }
 
+// bucketKey is zero for an unknown value.
 type bucketKey struct {
 	value    string
 	presence kubeobject.Presence
@@ -40,8 +47,8 @@ type indexMembership struct {
 	element        *list.Element
 	bucketKeys     []bucketKey
 	bucketElements []*list.Element
-	// pending collects the watcher's candidates during dispatchEvents.
-	pending []int
+	// isConcerned is true while dispatchEvents has yet to visit the watcher.
+	isConcerned bool
 }
 
 func listBucketKeys(requirement *selector.Requirement) (keys []bucketKey) {
@@ -92,7 +99,9 @@ func (x *hintIndex) addWatcher(w *watcher) {
 	}
 	attribute := x.findAttribute(w.filter.keys[selected])
 	if attribute == nil {
-		attribute = &attributeIndex{key: w.filter.keys[selected], buckets: map[bucketKey]*list.List{}}
+		attribute = &attributeIndex{
+			key: w.filter.keys[selected], buckets: map[bucketKey]*list.List{}, revisions: map[bucketKey][]domain.Revision{}, indexedAfter: w.topic.Log.Through,
+		}
 		x.attributes = append(x.attributes, attribute)
 	}
 	membership := &w.filter.membership
@@ -130,56 +139,81 @@ func (x *hintIndex) estimateDeliveryCount() int { return len(x.unindexed) + len(
 func (x *hintIndex) dispatchEvents(t *topic, previousThrough domain.Revision, firstIndex int) {
 	var concerned []*watcher
 	for _, attribute := range x.attributes {
-		concerned = attribute.appendConcerned(concerned, t, firstIndex)
+		concerned = attribute.indexEvents(concerned, t, firstIndex)
 	}
 	for _, w := range concerned {
-		w.filter.candidates, w.filter.membership.pending = w.filter.membership.pending, nil
+		w.filter.membership.isConcerned = false
 		w.handleNewEvents(previousThrough, firstIndex)
-		w.filter.candidates = nil
 	}
 	for index := len(x.unindexed) - 1; index >= 0; index-- {
 		x.unindexed[index].handleNewEvents(previousThrough, firstIndex)
 	}
 }
 
-// appendConcerned appends the watchers in the buckets of the events from firstIndex on, and sets their pending
-// candidates. If an event's attribute is unknown, it appends all watchers, without candidates.
-func (a *attributeIndex) appendConcerned(concerned []*watcher, t *topic, firstIndex int) []*watcher {
-	earlierCount := len(concerned)
-	for index := firstIndex; index < len(t.Log.Events); index++ {
-		event := t.Log.Events[index]
+// indexEvents records the events of t from firstIndex on, and appends the watchers in their buckets to concerned. An
+// unknown value concerns all watchers.
+func (a *attributeIndex) indexEvents(concerned []*watcher, t *topic, firstIndex int) []*watcher {
+	a.trimRevisions(&t.Log)
+	a.eventCount += len(t.Log.Events) - firstIndex
+	visited := map[*list.List]bool{nil: true}
+	for _, event := range t.Log.Events[firstIndex:] {
 		values := t.hub.attributes.readAttribute(event, a.key)
 		for _, side := range listSides(event) {
-			if values[side].Presence == kubeobject.Unknown {
-				concerned = concerned[:earlierCount]
-				for w := range iterateWatchers(&a.members) {
-					w.filter.membership.pending, concerned = nil, append(concerned, w)
-				}
-				return concerned
+			key, watchers := bucketKey{string(values[side].Value), values[side].Presence}, &a.members
+			if revisions := a.revisions[key]; len(revisions) == 0 || revisions[len(revisions)-1] != event.Current.ModRevision {
+				a.revisions[key] = append(revisions, event.Current.ModRevision)
 			}
-			for w := range iterateWatchers(a.buckets[bucketKey{string(values[side].Value), values[side].Presence}]) {
-				switch pending := &w.filter.membership.pending; {
-				case w.state != stateLive:
-				case len(*pending) == 0:
-					*pending, concerned = []int{index}, append(concerned, w)
-				case (*pending)[len(*pending)-1] != index:
-					*pending = append(*pending, index)
-				}
+			if key.presence != kubeobject.Unknown {
+				watchers = a.buckets[key]
+			}
+			if !visited[watchers] {
+				visited[watchers], concerned = true, appendConcerned(concerned, watchers)
 			}
 		}
 	}
 	return concerned
 }
 
-// iterateWatchers yields nothing for a nil list.
-func iterateWatchers(watchers *list.List) iter.Seq[*watcher] {
-	return func(yield func(*watcher) bool) {
-		if watchers == nil {
-			return
-		}
-		for element := watchers.Front(); element != nil && yield(element.Value.(*watcher)); element = element.Next() {
+func appendConcerned(concerned []*watcher, watchers *list.List) []*watcher {
+	for element := watchers.Front(); element != nil; element = element.Next() {
+		if w := element.Value.(*watcher); !w.filter.membership.isConcerned {
+			w.filter.membership.isConcerned, concerned = true, append(concerned, w)
 		}
 	}
+	return concerned
+}
+
+// trimRevisions forgets the events that log has dropped, once they are the majority.
+func (a *attributeIndex) trimRevisions(log *merge.Log) {
+	if a.eventCount <= 2*len(log.Events) {
+		return
+	}
+	remaining := map[bucketKey][]domain.Revision{}
+	for key, revisions := range a.revisions {
+		if start, _ := slices.BinarySearch(revisions, log.After+1); start < len(revisions) {
+			remaining[key] = slices.Clone(revisions[start:])
+		}
+	}
+	a.revisions, a.eventCount = remaining, len(log.Events)
+}
+
+// findCandidate returns the first index of log from start on whose event can match, or the number of events.
+func (m *indexMembership) findCandidate(log *merge.Log, start int) int {
+	if start == len(log.Events) || m.attribute == nil || log.GetRevision(start) <= m.attribute.indexedAfter {
+		return start
+	}
+	next := log.Through + 1
+	lowerNext := func(key bucketKey) {
+		revisions := m.attribute.revisions[key]
+		if index, _ := slices.BinarySearch(revisions, log.GetRevision(start)); index < len(revisions) {
+			next = min(next, revisions[index])
+		}
+	}
+	lowerNext(bucketKey{})
+	for _, key := range m.bucketKeys {
+		lowerNext(key)
+	}
+	return max(start, log.FindIndexAfter(next-1))
 }
 
 // findPrecedingTopic returns the most advanced topic of span whose replay will reach position, unless waiting for that

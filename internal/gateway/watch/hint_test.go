@@ -34,17 +34,15 @@ func matchHint(hint *selector.Hint, event domain.Event) bool {
 
 // commitChange replaces previous with current in a key of namespace. Either may be nil.
 func (m *model) commitChange(namespace int, previous, current []byte) {
-	m.revision++
 	key := getNamespacePrefix(namespace) + "a"
-	event := domain.Event{Current: domain.KeyValue{Key: key, ModRevision: m.revision, Value: current}}
+	event := domain.Event{Current: domain.KeyValue{Key: key, Value: current}}
 	if previous != nil {
 		event.Previous = domain.KeyValue{Key: key, ModRevision: 1, Version: 1, Value: previous}
 	}
 	if current != nil {
 		event.Current.Version = event.Previous.Version + 1
 	}
-	m.events = append(m.events, event)
-	m.runRound(m.shards[m.routing.FindRoute(key).Shard])
+	m.commitEvents(event)
 }
 
 func (m *model) drawHint() *selector.Hint {
@@ -139,10 +137,13 @@ func TestHintedWatchesShareTheirReplays(t *testing.T) {
 	c := m.openClient()
 	for node := range watchCount {
 		c.create(Request{Span: typeSpan, Hint: newNodeHint(node), StartRevision: 2 + m.revision*domain.Revision(m.Random.IntN(100))/101})
+		m.RunFor(time.Millisecond)
 	}
 	m.RunFor(10 * time.Second)
 	c.requireComplete()
 	require.Less(t, m.readEventCount, 5*eventCount)
+	// A watcher that joins a log visits only its own events.
+	require.Less(t, m.hub.attributes.cost, 10*m.readEventCount)
 }
 
 func TestEventWithoutItsCompactedPreviousValuePasses(t *testing.T) {

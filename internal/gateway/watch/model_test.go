@@ -180,18 +180,26 @@ func (m *model) selectEvents(span keyspace.Span, after, through domain.Revision)
 // commit changes the keys, which one shard owns, at one revision. It does nothing while that shard
 // is down.
 func (m *model) commit(isDelete bool, keys ...string) domain.Revision {
-	s := m.shards[m.routing.FindRoute(keys[0]).Shard]
+	events := make([]domain.Event, len(keys))
+	for index, key := range keys {
+		if events[index].Current.Key = key; !isDelete {
+			events[index].Current.Version, events[index].Current.Value = 1, m.value
+		}
+	}
+	return m.commitEvents(events...)
+}
+
+// commitEvents is commit for events that lack only their revision.
+func (m *model) commitEvents(events ...domain.Event) domain.Revision {
+	s := m.shards[m.routing.FindRoute(events[0].Current.Key).Shard]
 	if s.isDown {
 		return 0
 	}
 	s.bound = m.revision
 	m.revision += 1 + domain.Revision(m.Random.IntN(8))
-	for _, key := range keys {
-		current := domain.KeyValue{Key: key, ModRevision: m.revision}
-		if !isDelete {
-			current.Version, current.Value = 1, m.value
-		}
-		m.events = append(m.events, domain.Event{Current: current})
+	for _, event := range events {
+		event.Current.ModRevision = m.revision
+		m.events = append(m.events, event)
 	}
 	m.runRound(s)
 	return m.revision

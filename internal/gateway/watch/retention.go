@@ -79,4 +79,7 @@ func (t *topic) trimBuffers(now time.Duration) {
 	lowest, _, _ := t.findWatcherOffsets()
 	t.TrimLog(min(t.trimOffset, lowest))
 	t.trimOffset = t.Log.EndOffset
+	for _, attribute := range t.hints.attributes {
+		attribute.trimRevisions(&t.Log)
+	}
 }
