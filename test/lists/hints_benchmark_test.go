@@ -161,18 +161,18 @@ func (h *hintBenchmark) writePods() (first, last int64) {
 	return first, getRevision()
 }
 
-// watchNodes opens a watch for each node, on one stream for each gateway. The result waits until each watch has reached
+// watchNodes opens a watch for each of the first watchCount nodes, on one stream for each gateway. The result waits until each watch has reached
 // the present, and returns the age of each event at its arrival.
-func (h *hintBenchmark) watchNodes(getStartRevision func(node int) int64) (finish func() []time.Duration) {
+func (h *hintBenchmark) watchNodes(watchCount int, getStartRevision func(node int) int64) (finish func() []time.Duration) {
 	ctx, cancel := context.WithCancel(h.Context())
 	streamCount := len(h.cluster.Endpoints)
 	ages, finishing := make([][]time.Duration, streamCount), make(chan struct{})
 	var created, finished sync.WaitGroup
-	created.Add(h.nodeCount)
+	created.Add(watchCount)
 	for index := range streamCount {
 		stream := openWatchStream(ctx, h, h.clients[index])
 		go func() {
-			for node := index; node < h.nodeCount; node += streamCount {
+			for node := index; node < watchCount; node += streamCount {
 				assert.NoError(h, stream.Send(newPodsWatch(int64(node+1), newNodeHint(node), getStartRevision(node))))
 			}
 			for <-finishing; stream.Send(progressRequest) == nil; {
@@ -204,8 +204,13 @@ func (h *hintBenchmark) watchNodes(getStartRevision func(node int) int64) (finis
 
 func (h *hintBenchmark) measureWatches() {
 	var first, last int64
+	// The first writes also move the pods of a small cluster to these nodes.
+	h.nodeCount = 40_000
 	h.measure("writes without watches", func() string { h.writePods(); return "" })
-	finish := h.watchNodes(func(int) int64 { return 0 })
+	// The gateways then receive and parse all events, but send almost none.
+	finish := h.watchNodes(len(h.cluster.Endpoints), func(int) int64 { return 0 })
+	h.measure("writes with one node watch on each gateway", func() string { h.writePods(); finish(); return "" })
+	finish = h.watchNodes(h.nodeCount, func(int) int64 { return 0 })
 	h.measure(fmt.Sprint("writes with ", h.nodeCount, " node watches"), func() string {
 		first, last = h.writePods()
 		ages := finish()
@@ -214,6 +219,6 @@ func (h *hintBenchmark) measureWatches() {
 	})
 	time.Sleep(time.Second) // The gateways close their topics.
 	h.measure("resumption of all, each at another revision", func() string {
-		return fmt.Sprint(len(h.watchNodes(func(node int) int64 { return first + 1 + (last-first)*int64(node*7919%h.nodeCount)/int64(h.nodeCount) })()), " events")
+		return fmt.Sprint(len(h.watchNodes(h.nodeCount, func(node int) int64 { return first + 1 + (last-first)*int64(node*7919%h.nodeCount)/int64(h.nodeCount) })()), " events")
 	})
 }
