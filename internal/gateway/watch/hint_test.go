@@ -141,7 +141,7 @@ func TestHintedWatchesShareTheirReplays(t *testing.T) {
 	}
 	m.RunFor(10 * time.Second)
 	c.requireComplete()
-	require.Less(t, m.readEventCount, 5*eventCount)
+	require.Less(t, m.readEventCount, watchCount*eventCount/20)
 	// A watcher that joins a log visits only its own events.
 	require.Less(t, m.hub.attributes.cost, 10*m.readEventCount)
 }
