@@ -18,6 +18,12 @@ func GetPeakResidentMiB(t testing.TB, pid int) int {
 	return readInteger(t, fmt.Sprintf("/proc/%d/status", pid), `VmHWM:\s*(\d+) kB`) >> 10
 }
 
+// GetResidentMiB returns the current resident size of a process. It needs Linux.
+func GetResidentMiB(t testing.TB, pid int) int {
+	t.Helper()
+	return readInteger(t, fmt.Sprintf("/proc/%d/status", pid), `VmRSS:\s*(\d+) kB`) >> 10
+}
+
 // readInteger returns the first submatch of pattern in the file at path.
 func readInteger(t testing.TB, path, pattern string) int {
 	t.Helper()

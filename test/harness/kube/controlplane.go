@@ -105,6 +105,22 @@ func NewControlPlane(t testing.TB, storeEndpoints []string) *ControlPlane {
 	}
 }
 
+// AddNodeUsers makes the API servers that start later accept the tokens of GetNodeToken for nodeNames.
+func (c *ControlPlane) AddNodeUsers(t testing.TB, nodeNames []string) {
+	t.Helper()
+	tokenFile, err := os.ReadFile(c.tokenPath)
+	require.NoError(t, err)
+	for _, name := range nodeNames {
+		tokenFile = fmt.Appendf(tokenFile, "%s,system:node:%s,,system:nodes\n", c.GetNodeToken(name), name)
+	}
+	require.NoError(t, os.WriteFile(c.tokenPath, tokenFile, 0o600))
+}
+
+// GetNodeToken returns the bearer token of a kubelet.
+func (c *ControlPlane) GetNodeToken(nodeName string) string {
+	return c.tokensByUser[AdminUser] + "-" + nodeName
+}
+
 // EnableStoreTLS makes the API servers that start later use mutual TLS with the store.
 func (c *ControlPlane) EnableStoreTLS(authorityPath, certificatePath, privateKeyPath string) {
 	c.storeScheme = "https://"
