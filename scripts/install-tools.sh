@@ -31,7 +31,7 @@ install_conda_programs() {
 install_from_conda_forge() {
   install_conda_programs "kubernetes-$kubernetes_version" \
     "kubernetes-server=$kubernetes_version kubernetes-client=$kubernetes_version" \
-    kube-apiserver kube-controller-manager kubectl kubeadm
+    kube-apiserver kube-controller-manager kube-scheduler kubectl kubeadm
   install_conda_programs seaweedfs seaweedfs=4.18 weed
   install_conda_programs python-linters "ruff mypy" ruff mypy
   if ! command -v shellcheck >/dev/null; then

@@ -1,0 +1,121 @@
+package sharedwatch
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
+	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/storage/value/encrypt/identity"
+	"k8s.io/client-go/kubernetes/scheme"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
+)
+
+var podCodec = protobuf.NewSerializer(scheme.Scheme, scheme.Scheme)
+
+// fakeSource is a store with one key range. The event at index i has revision i+2.
+type fakeSource struct {
+	mutex             sync.Mutex
+	events            []*mvccpb.Event
+	current           map[string]*mvccpb.KeyValue
+	compactedRevision int64
+	// written is closed and replaced by each write.
+	written                chan struct{}
+	openCount, replayCount int
+}
+
+func newTestHub(t *testing.T, draining <-chan struct{}) (*Hub, *fakeSource) {
+	source := &fakeSource{current: map[string]*mvccpb.KeyValue{}, written: make(chan struct{})}
+	return NewHub(t.Context(), source, &storedobject.Type{
+		Resource: corev1.Resource("pods"), Transformer: identity.NewEncryptCheckTransformer(), Codec: podCodec,
+		NewObject: func() runtime.Object { return &corev1.Pod{} }, GetAttributes: storage.DefaultNamespaceScopedAttr,
+	}, draining), source
+}
+
+// writePod deletes the pod if tier is empty. It returns the revision.
+func (s *fakeSource) writePod(t *testing.T, name, tier string, paddingBytes int) int64 {
+	var value bytes.Buffer
+	require.NoError(t, podCodec.Encode(&corev1.Pod{
+		TypeMeta:   metav1.TypeMeta{APIVersion: "v1", Kind: "Pod"},
+		ObjectMeta: metav1.ObjectMeta{Name: name, Labels: map[string]string{"tier": tier}}, Status: corev1.PodStatus{Message: strings.Repeat("x", paddingBytes)},
+	}, &value))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(name), Value: value.Bytes(), ModRevision: s.getRevision() + 1}, PrevKv: s.current[name]}
+	if s.current[name] = event.Kv; tier == "" {
+		event.Type = mvccpb.DELETE
+		delete(s.current, name)
+	}
+	s.events = append(s.events, event)
+	close(s.written)
+	s.written = make(chan struct{})
+	return event.Kv.ModRevision
+}
+
+func (s *fakeSource) getRevision() int64 { return int64(len(s.events)) + 1 }
+
+func (s *fakeSource) withLock(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+}
+
+func (s *fakeSource) GetCurrentResourceVersion(context.Context) (revision uint64, _ error) {
+	s.withLock(func() { revision = uint64(s.getRevision()) })
+	return revision, nil
+}
+
+func (s *fakeSource) ReadSnapshot(context.Context, storeclient.Range) iter.Seq2[storeclient.Batch, error] {
+	var batch storeclient.Batch
+	s.withLock(func() {
+		batch.Revision = s.getRevision()
+		for _, name := range slices.Sorted(maps.Keys(s.current)) {
+			batch.Events = append(batch.Events, &mvccpb.Event{Kv: s.current[name]})
+		}
+	})
+	return func(yield func(storeclient.Batch, error) bool) { yield(batch, nil) }
+}
+
+func (s *fakeSource) ReadChanges(ctx context.Context, _ storeclient.Range, revision int64, progressInterval time.Duration) iter.Seq2[storeclient.Batch, error] {
+	return func(yield func(storeclient.Batch, error) bool) {
+		s.withLock(func() {
+			if s.openCount++; progressInterval == replayProgressInterval {
+				s.replayCount++
+			}
+		})
+		defer s.withLock(func() { s.openCount-- })
+		for ctx.Err() == nil {
+			s.mutex.Lock()
+			events, written, isCompacted := s.events[revision-1:min(int(revision)+2, len(s.events))], s.written, revision < s.compactedRevision
+			s.mutex.Unlock()
+			if revision += int64(len(events)); isCompacted {
+				yield(storeclient.Batch{}, storeclient.ErrCompacted)
+				return
+			} else if !yield(storeclient.Batch{Events: events, Revision: revision}, nil) {
+				return
+			}
+			if len(events) == 0 {
+				select {
+				case <-written:
+				case <-time.After(progressInterval):
+				case <-ctx.Done():
+				}
+			}
+		}
+		yield(storeclient.Batch{}, ctx.Err())
+	}
+}
