@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/kubernetes"
@@ -24,10 +25,13 @@ import (
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 )
 
+const drainDelay = time.Second
+
 // Factory creates the stores of an API server. The watches of all types share one connection to each gateway, which
 // stays open until the process exits. It is safe for concurrent use.
 type Factory struct {
 	egressLookup egressselector.Lookup
+	draining     chan struct{}
 
 	mutex            sync.Mutex
 	clientsByServers map[string]*clientv3.Client
@@ -37,7 +41,14 @@ type Factory struct {
 
 // NewFactory returns a factory whose stores open their connections through egressLookup, which may be nil.
 func NewFactory(egressLookup egressselector.Lookup) *Factory {
-	return &Factory{egressLookup: egressLookup, clientsByServers: map[string]*clientv3.Client{}}
+	return &Factory{egressLookup: egressLookup, draining: make(chan struct{}), clientsByServers: map[string]*clientv3.Client{}}
+}
+
+// StartDrain is a pre-shutdown hook. It gives the watches drainDelay to send a bookmark.
+func (f *Factory) StartDrain() error {
+	close(f.draining)
+	time.Sleep(drainDelay)
+	return nil
 }
 
 // WrapGetter returns a getter whose registries use the factory.
@@ -92,7 +103,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	decorated := NewStore(ctx, upstream, Config{
-		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList,
+		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList, Draining: f.draining,
 		ObjectType: &ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
 	})
 	if config.GroupResource.Group == "" {

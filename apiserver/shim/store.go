@@ -38,6 +38,8 @@ type Config struct {
 	KeyPrefix, ResourcePrefix string
 	ObjectType                *ObjectType
 	NewList                   func() runtime.Object
+	// Draining is closed when the server begins to shut down. It may be nil.
+	Draining <-chan struct{}
 }
 
 // Store is the storage layer of one resource, or of one version of a custom resource. It is safe for concurrent use.
@@ -53,7 +55,7 @@ func NewStore(ctx context.Context, upstream storage.Interface, config Config) *S
 		storage.Interface
 		storeclient.Reader
 	}{upstream, storeclient.Reader{Client: config.Client}}
-	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType)}
+	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, config.Draining)}
 }
 
 // Watch implements storage.Interface.

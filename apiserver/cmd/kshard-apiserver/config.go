@@ -26,12 +26,7 @@ import (
 
 // newConfig returns upstream's configuration with all changes of this program. It calls the constructors that
 // app.NewConfig calls, because the admission plugins must already get the wrapped authorizer.
-func newConfig(ctx context.Context, serverOptions options.CompletedOptions) (*app.Config, error) {
-	egressLookup, err := startFailover(ctx, serverOptions)
-	if err != nil {
-		return nil, err
-	}
-	stores := shim.NewFactory(egressLookup)
+func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egressLookup egressselector.Lookup, stores *shim.Factory) (_ *app.Config, err error) {
 	storeListers := listers.New(stores.FindStore)
 	serverOptions.Etcd.StorageConfig.Transport.EgressLookup = egressLookup
 	serverOptions.Etcd.EnableWatchCache = false

@@ -4,6 +4,7 @@ package main
 import (
 	"errors"
 	"os"
+	"runtime/debug"
 	"slices"
 	_ "time/tzdata" // CronJobs are validated against the time zone database.
 
@@ -25,7 +26,13 @@ import (
 	"k8s.io/kubernetes/cmd/kube-apiserver/app/options"
 )
 
+// gcPercent halves the number of collections. A higher one would take an idle server past 500 MB.
+const gcPercent = 200
+
 func main() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	os.Exit(cli.Run(newCommand()))
 }
 

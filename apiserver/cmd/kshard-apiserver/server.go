@@ -7,12 +7,21 @@ import (
 	"k8s.io/klog/v2"
 	"k8s.io/kubernetes/cmd/kube-apiserver/app"
 	"k8s.io/kubernetes/cmd/kube-apiserver/app/options"
+
+	"github.com/rovana-cloud/kshard/apiserver/shim"
 )
 
 // runServer serves until ctx has ended and the requests have drained.
 func runServer(ctx context.Context, serverOptions options.CompletedOptions) error {
 	klog.InfoS("Starting kshard-apiserver", "kubernetesVersion", version.Get().GitVersion)
-	config, err := newConfig(context.WithoutCancel(ctx), serverOptions)
+	// Requests need the store until they have drained.
+	storeContext := context.WithoutCancel(ctx)
+	egressLookup, err := startFailover(storeContext, serverOptions)
+	if err != nil {
+		return err
+	}
+	stores := shim.NewFactory(egressLookup)
+	config, err := newConfig(storeContext, serverOptions, egressLookup, stores)
 	if err != nil {
 		return err
 	}
@@ -24,6 +33,7 @@ func runServer(ctx context.Context, serverOptions options.CompletedOptions) erro
 	if err != nil {
 		return err
 	}
+	chain.GenericAPIServer.AddPreShutdownHookOrDie("kshard-final-bookmarks", stores.StartDrain)
 	preparedChain, err := chain.PrepareRun()
 	if err != nil {
 		return err

@@ -34,14 +34,16 @@ type Hub struct {
 	ctx        context.Context
 	source     Source
 	objectType *storedobject.Type
+	draining   <-chan struct{}
 
 	mutex sync.Mutex
 	feeds map[storeclient.Range]*feed
 }
 
-// NewHub returns a hub whose watches end with ctx.
-func NewHub(ctx context.Context, source Source, objectType *storedobject.Type) *Hub {
-	return &Hub{ctx: ctx, source: source, objectType: objectType, feeds: map[storeclient.Range]*feed{}}
+// NewHub returns a hub whose watches end with ctx. Once draining is closed, they send frequent bookmarks, so that
+// their clients can resume from the history of another server.
+func NewHub(ctx context.Context, source Source, objectType *storedobject.Type, draining <-chan struct{}) *Hub {
+	return &Hub{ctx: ctx, source: source, objectType: objectType, draining: draining, feeds: map[storeclient.Range]*feed{}}
 }
 
 // acquireFeed returns the feed of keys, which the caller must pass to releaseFeed.

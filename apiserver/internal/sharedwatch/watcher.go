@@ -42,6 +42,8 @@ const (
 
 const (
 	bookmarkInterval = time.Minute
+	// drainBookmarkInterval is well below historyRetention.
+	drainBookmarkInterval = 2 * time.Second
 	// finalBookmarkLeadTime is the time between the last bookmark and the deadline of the watch.
 	finalBookmarkLeadTime  = 2 * time.Second
 	replayProgressInterval = time.Second
@@ -78,6 +80,8 @@ type watcher struct {
 	subscription *subscription
 	// bookmarkTimer is nil if no further bookmark is due.
 	bookmarkTimer <-chan time.Time
+	// draining is that of the hub until the watcher has seen it closed, and nil without bookmarks.
+	draining <-chan struct{}
 }
 
 // Watch starts a watch that ends with ctx. The object of an event may be a runtime.CacheableObject.
@@ -91,6 +95,7 @@ func (h *Hub) Watch(ctx context.Context, request Request) watch.Interface {
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	if request.Predicate.AllowWatchBookmarks {
+		w.draining = h.draining
 		w.scheduleBookmark()
 	}
 	go w.runStates()
@@ -199,6 +204,8 @@ func (w *watcher) followFeed() (state, error) {
 		case <-w.subscription.wakeup:
 		case <-w.bookmarkTimer:
 			isBookmarkDue = true
+		case <-w.draining:
+			w.draining, isBookmarkDue = nil, true
 		case <-w.feed.ctx.Done():
 			feedError = context.Cause(w.feed.ctx)
 		case <-w.ctx.Done():
@@ -269,6 +276,9 @@ func (w *watcher) getEventObject(decoded *storedobject.Decoded) runtime.Object {
 
 func (w *watcher) scheduleBookmark() {
 	delay := bookmarkInterval
+	if w.draining != w.hub.draining {
+		delay = drainBookmarkInterval
+	}
 	if deadline, hasDeadline := w.ctx.Deadline(); hasDeadline {
 		delay = min(delay, time.Until(deadline)-finalBookmarkLeadTime)
 	}
