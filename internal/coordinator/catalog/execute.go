@@ -83,12 +83,12 @@ func (c *Client) SealEpoch(task *eventloop.Task, epoch uint64) error {
 // OpenEpoch implements sequencer.Catalog.
 func (c *Client) OpenEpoch(task *eventloop.Task, previous uint64) error {
 	if state := c.view.GetState(); state.NeedsFloor() && !failpoint.IsEnabled("recovery-keeps-floor-of-plan") {
-		// The new epoch starts at the ceiling, which the reservation puts one step above Through.
 		floor := min(cluster.ComputeClockRevision(task.Loop.GetWallTime().Add(cluster.FloorDelay)), cluster.MaxFloor)
+		task.Sleep(cluster.FloorDelay)
+		// The new epoch starts at the ceiling, which the reservation puts one step above Through.
 		if _, err := c.Execute(task, ReserveRevisions{Through: max(floor-state.GetCeilingStep(), 0)}); err != nil {
 			return err
 		}
-		task.Sleep(cluster.FloorDelay)
 	}
 	_, err := c.Execute(task, openEpoch{Previous: previous})
 	return err
