@@ -64,6 +64,10 @@ var hazards = []hazard{
 	{name: "scan-ignores-ingest", fault: "concurrent restores"},
 	{name: "read-ignores-ingest", fault: "concurrent restores"},
 
+	// Selector hints.
+	{name: "filtered-list-skips-rest-of-block"},
+	{name: "hint-ignores-previous-value"},
+
 	// Bounds of lists.
 	{name: "list-closed-at-bound", fault: "lagging replicas"},
 	{name: "leader-declares-no-namespace", fault: "lagging replicas"},
