@@ -69,6 +69,7 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 			c.discoverCoordinators()
 		}
 	}
+	isCheckingFork := false
 	for {
 		request := &heartbeatRequest{position: c.getPosition(), AllocatedIDs: getAllocatedIDs(c.view.GetState())}
 		if c.options.GetReport != nil {
@@ -84,8 +85,13 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 			c.firstLeaderVersion = reply.Version
 			c.changed.Broadcast()
 		}
-		if reply.LacksState {
-			c.haltIfForked(task, request, reply.Version)
+		if reply.LacksState && !isCheckingFork {
+			// The check awaits a commit. A pause of the heartbeats would cost the node its leaderships.
+			isCheckingFork = true
+			c.loop.StartTask(func(task *eventloop.Task) {
+				c.haltIfForked(task, request, reply.Version)
+				isCheckingFork = false
+			})
 		}
 		if source := c.leaderHint; reply.Version > c.view.GetState().Version {
 			c.loop.RunAfter(getPacingInterval(c.view.GetState())+staleMargin, func() { c.recoverIfStale(source, reply.Version) })
