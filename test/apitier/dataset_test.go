@@ -20,7 +20,9 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/client-go/kubernetes/scheme"
+	"k8s.io/client-go/util/retry"
 
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
@@ -123,8 +125,11 @@ func (d *dataset) writeObject(b *testing.B, index int, key string, object runtim
 func (d *dataset) loadObjects(b *testing.B) {
 	runConcurrently(b, *nodeCount, loadConcurrency/8, func(index int) error { return d.writeNode(b, index) })
 	runConcurrently(b, *podCount, loadConcurrency, func(index int) error {
-		_, err := d.writePod(b, index)
-		return err
+		// The load saturates the store, which may refuse a write.
+		return retry.OnError(wait.Backoff{Duration: time.Second, Steps: 10}, func(error) bool { return true }, func() error {
+			_, err := d.writePod(b, index)
+			return err
+		})
 	})
 }
 
