@@ -15,25 +15,8 @@ const resourceHelp = `RESOURCE is a type, such as pods, deployments.apps or sand
 func init() { addCommand(newIndexCommand) }
 
 func newIndexCommand() *cobra.Command {
-	return newCommandGroup("index", "List, add or remove indexes of labels and fields", newIndexListCommand(), newIndexAddCommand(), newIndexRemoveCommand())
-}
-
-func newIndexListCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List the indexes and their progress",
-		Example: "  kshard index list --output json",
-		Args:    cobra.NoArgs,
-	}
-	connection, printResult := addConnectionFlags(command), addOutputFlag(command, printIndexes)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		var indexes []admin.Index
-		if err := connection.callAdmin(command.Context(), admin.MethodListIndexes, nil, &indexes); err != nil {
-			return err
-		}
-		return printResult(indexes)
-	}
-	return command
+	return newCommandGroup("index", "List, add or remove indexes of labels and fields",
+		newListCommand("index", "List the indexes and their progress", admin.MethodListIndexes, printIndexes), newIndexAddCommand(), newIndexRemoveCommand())
 }
 
 func printIndexes(output io.Writer, indexes []admin.Index) {

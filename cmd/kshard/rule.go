@@ -15,28 +15,10 @@ func init() { addCommand(newRuleCommand) }
 
 func newRuleCommand() *cobra.Command {
 	return newCommandGroup("rule", "List, set or clear placement rules",
-		newRuleListCommand(),
+		newListCommand("rule", "List the rules, including those left by move and split", admin.MethodListRules, printRules),
 		newRulePinCommand(admin.RulePin, "Keep keys on the given shards"),
 		newRulePinCommand(admin.RuleReserve, "Keep keys on the given shards, and all other keys off them"),
 		newRuleSpreadCommand(), newRuleClearCommand())
-}
-
-func newRuleListCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List the rules, including those left by move and split",
-		Example: "  kshard rule list --output json",
-		Args:    cobra.NoArgs,
-	}
-	connection, printResult := addConnectionFlags(command), addOutputFlag(command, printRules)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		var rules []admin.Rule
-		if err := connection.callAdmin(command.Context(), admin.MethodListRules, nil, &rules); err != nil {
-			return err
-		}
-		return printResult(rules)
-	}
-	return command
 }
 
 func printRules(output io.Writer, rules []admin.Rule) {

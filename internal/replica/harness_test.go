@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +60,23 @@ type testNode struct {
 	*world.Node
 	service *Service
 	disk    *vfs.MemFS
+	// freeBytes, unless zero, is the free space of a disk of testDiskBytes.
+	freeBytes atomic.Uint64
+}
+
+const testDiskBytes = 100 << 30
+
+// limitedDisk is the disk of node with its freeBytes.
+type limitedDisk struct {
+	vfs.FS
+	node *testNode
+}
+
+func (d limitedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if freeBytes := d.node.freeBytes.Load(); freeBytes != 0 {
+		return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: freeBytes, UsedBytes: testDiskBytes - freeBytes}, nil
+	}
+	return d.FS.GetDiskUsage(path)
 }
 
 func (n *testNode) isLeader() bool {
@@ -121,7 +139,7 @@ func (c *testCluster) waitForLeader(nodes []*testNode) {
 
 func (c *testCluster) startService(node *testNode) *raftgroup.Host {
 	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
-		FS: node.disk, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
+		FS: limitedDisk{node.disk, node}, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
 			return node.service.NewMachine(group, db, seed)

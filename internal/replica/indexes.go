@@ -6,7 +6,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -23,22 +22,12 @@ const (
 )
 
 // setIndexesCommand makes the shard's indexes those of one version of the catalog.
-type setIndexesCommand struct {
-	CatalogVersion uint64
-	Definitions    []domain.Index
-}
-
-// Code implements codec.Coder.
-func (m *setIndexesCommand) Code(c *codec.Codec) {
-	c.RequireVersion(codec.Version6, true)
-	codec.CodeInt(c, &m.CatalogVersion)
-	codec.CodeList(c, &m.Definitions, (*domain.Index).Code)
-}
+type setIndexesCommand struct{ objectindex.Definitions }
 
 func (*setIndexesCommand) getKind() uint8 { return kindSetIndexes }
 
 func (m *setIndexesCommand) apply(_ *applier, writer *mvcc.Writer, _ *applyResult) error {
-	return writer.SetIndexes(m.CatalogVersion, m.Definitions)
+	return writer.SetIndexes(&m.Definitions)
 }
 
 type backfillCommand struct{ objectindex.BackfillStep }
@@ -87,11 +76,13 @@ func (l *leader) runIndexer(task *eventloop.Task) {
 // createIndexStep returns nil if there is no work, or none that is possible now.
 func (l *leader) createIndexStep(task *eventloop.Task) command {
 	catalog, stored := l.service.view.GetState(), l.store.GetIndexState()
-	if l.isIngesting() || !l.loop.IsVersionActive(codec.Version6) {
+	// A node that has just started has an empty catalog, which is in no recent format version.
+	if l.isIngesting() || catalog.GetFormatVersion() < codec.Version6 || !l.loop.IsVersionActive(codec.Version6) {
 		return nil
 	}
-	if definitions := catalog.ListIndexes(); catalog.Version > stored.CatalogVersion && !stored.HasDefinitions(definitions) {
-		return &setIndexesCommand{CatalogVersion: catalog.Version, Definitions: definitions}
+	definitions := objectindex.Definitions{ClusterID: catalog.ClusterID, CatalogVersion: catalog.Version, Indexes: catalog.ListIndexes()}
+	if stored.NeedsDefinitions(&definitions) {
+		return &setIndexesCommand{definitions}
 	}
 	// A backfill leaves the disk's reserve to the writes that a nearly full shard still accepts.
 	if position := slices.IndexFunc(stored.Indexes, func(index objectindex.Index) bool { return !index.IsComplete() }); position >= 0 && !l.group.IsNearFull() {

@@ -15,11 +15,11 @@ func (v *view) OpenIterator(lower, upper []byte) (*engine.Iterator, error) {
 func (s *Store) GetIndexState() *objectindex.State { return s.indexes.GetState() }
 
 // SetIndexes calls objectindex.Writer.SetDefinitions. It must be the only change of its Writer.
-func (w *Writer) SetIndexes(catalogVersion uint64, definitions []domain.Index) error {
+func (w *Writer) SetIndexes(definitions *objectindex.Definitions) error {
 	if err := w.beginExclusive("SetIndexes"); err != nil {
 		return err
 	}
-	w.store.indexes.SetDefinitions(catalogVersion, definitions)
+	w.store.indexes.SetDefinitions(definitions)
 	return nil
 }
 

@@ -122,9 +122,10 @@ func (m *indexModel) replaceSpan() {
 
 func (m *indexModel) setIndexes(definitions []domain.Index) {
 	m.catalogVersion++
-	m.runWriters(func(w *Writer) error { return w.SetIndexes(m.catalogVersion, definitions) })
-	m.runWriters(func(w *Writer) error { return w.SetIndexes(m.catalogVersion-1, nil) })
-	require.True(m.t, m.replicas[0].GetIndexState().HasDefinitions(definitions))
+	m.runWriters(func(w *Writer) error {
+		return w.SetIndexes(&objectindex.Definitions{CatalogVersion: m.catalogVersion, Indexes: definitions})
+	})
+	require.Len(m.t, m.replicas[0].GetIndexState().Indexes, len(definitions))
 }
 
 // continueBackfill applies the pending steps, of which some may be stale, and reads new ones.

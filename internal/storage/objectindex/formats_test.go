@@ -7,5 +7,9 @@ import (
 )
 
 func TestFormats(t *testing.T) {
-	wiretest.CheckFormats(t, wiretest.Samples{"State": wiretest.NewZero[State], "BackfillStep": wiretest.NewZero[BackfillStep]})
+	wiretest.CheckFormats(t, wiretest.Samples{
+		"State":        wiretest.NewZero[State],
+		"Definitions":  wiretest.NewZero[Definitions],
+		"BackfillStep": wiretest.NewZero[BackfillStep],
+	})
 }

@@ -71,23 +71,40 @@ func (x *Index) GetBackfillSpan() keyspace.Span {
 
 // State is the record in tableState. A published State is immutable.
 type State struct {
-	// CatalogVersion is that of the catalog from which Indexes come.
-	CatalogVersion uint64
-	Indexes        []Index
-	lastID         uint32
+	Indexes []Index
+	// clusterID and catalogVersion are those of the Definitions from which Indexes come.
+	clusterID, catalogVersion uint64
+	lastID                    uint32
 }
 
 // Code implements codec.Coder.
 func (s *State) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version6, true)
-	codec.CodeInt(c, &s.CatalogVersion)
+	codec.CodeInt(c, &s.clusterID)
+	codec.CodeInt(c, &s.catalogVersion)
 	codec.CodeList(c, &s.Indexes, (*Index).Code)
 	codec.CodeInt(c, &s.lastID)
 }
 
-// HasDefinitions reports whether the indexes are exactly definitions, in that order.
-func (s *State) HasDefinitions(definitions []domain.Index) bool {
-	return slices.EqualFunc(s.Indexes, definitions, func(index Index, definition domain.Index) bool { return index.Definition == definition })
+// Definitions lists the indexes of one version of the catalog.
+type Definitions struct {
+	ClusterID, CatalogVersion uint64
+	Indexes                   []domain.Index
+}
+
+// Code implements codec.Coder.
+func (m *Definitions) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version6, true)
+	codec.CodeInt(c, &m.ClusterID)
+	codec.CodeInt(c, &m.CatalogVersion)
+	codec.CodeList(c, &m.Indexes, (*domain.Index).Code)
+}
+
+// NeedsDefinitions reports whether definitions are newer than the indexes, and differ from them. So a leader with a stale
+// catalog deletes no index. A recovered catalog has a new cluster ID, and may have a lower version.
+func (s *State) NeedsDefinitions(definitions *Definitions) bool {
+	return (definitions.ClusterID != s.clusterID || definitions.CatalogVersion > s.catalogVersion) &&
+		!slices.EqualFunc(s.Indexes, definitions.Indexes, func(index Index, definition domain.Index) bool { return index.Definition == definition })
 }
 
 // NeedsPurge reports whether Writer.PurgeEntries has work.

@@ -84,14 +84,14 @@ func (w *Writer) updateIndex(position int) *Index {
 	return &w.state.Indexes[position]
 }
 
-// SetDefinitions starts the indexes that the database lacks, and deletes those that are not in definitions. It ignores
-// a catalogVersion that is not above the last one, so a leader with a stale catalog deletes no index.
-func (w *Writer) SetDefinitions(catalogVersion uint64, definitions []domain.Index) {
-	if catalogVersion <= w.state.CatalogVersion {
+// SetDefinitions starts the indexes that the database lacks, and deletes those that are not in definitions. It does
+// nothing unless State.NeedsDefinitions.
+func (w *Writer) SetDefinitions(definitions *Definitions) {
+	if !w.state.NeedsDefinitions(definitions) {
 		return
 	}
-	indexes := make([]Index, len(definitions))
-	for position, definition := range definitions {
+	indexes := make([]Index, len(definitions.Indexes))
+	for position, definition := range definitions.Indexes {
 		if known := slices.IndexFunc(w.state.Indexes, func(index Index) bool { return index.Definition == definition }); known >= 0 {
 			indexes[position] = w.state.Indexes[known]
 		} else {
@@ -100,12 +100,13 @@ func (w *Writer) SetDefinitions(catalogVersion uint64, definitions []domain.Inde
 		}
 	}
 	for _, index := range w.state.Indexes {
-		if !slices.Contains(definitions, index.Definition) {
+		if !slices.Contains(definitions.Indexes, index.Definition) {
 			w.batch.DeleteRange(getTableBounds(tableTerms, index.ID))
 			w.batch.DeleteRange(getTableBounds(tableEntries, index.ID))
 		}
 	}
-	w.state.CatalogVersion, w.state.Indexes, w.isStateDirty = catalogVersion, indexes, true
+	w.state.clusterID, w.state.catalogVersion = definitions.ClusterID, definitions.CatalogVersion
+	w.state.Indexes, w.isStateDirty = indexes, true
 }
 
 // RecordChange indexes current, a put or a tombstone that replaces previous as the latest version of its key.
