@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -65,7 +64,7 @@ func NewPool(options Options) (*Pool, error) {
 	}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.group.Go(pool.runTimeoutChecks)
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
+	for range max(1, processorCount*5/8) {
 		worker, err := newWorker(pool)
 		if err != nil {
 			pool.Close()

@@ -1,6 +1,7 @@
 package etcdconn
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -11,13 +12,16 @@ import (
 
 const (
 	// readBufferSize also bounds what one connection may receive in a pass, so that a list delays no other response.
-	readBufferSize = 256 << 10
-	// A worker that served over busySocketCount sockets in the last activityInterval sleeps for busySleep between
+	readBufferSize = 128 << 10
+	// A worker that served over busySocketCount sockets in the last activityInterval sleeps for BusySleep between
 	// passes, and traffic does not wake it. A wake-up costs more than a request. Other workers react at once.
 	busySocketCount  = 100
 	activityInterval = 10 * time.Millisecond
-	busySleep        = 100 * time.Microsecond
+	// BusySleep is the shortest sleep that is worth its cost.
+	BusySleep = 200 * time.Microsecond
 )
+
+var processorCount = runtime.GOMAXPROCS(0)
 
 // worker does all reads and writes of its connections on one goroutine, and runs their callbacks.
 type worker struct {
@@ -88,9 +92,9 @@ func (w *worker) run() {
 		if servedCount += count; now.Sub(intervalStart) > activityInterval {
 			isBusy, intervalStart, servedCount = servedCount > busySocketCount, now, 0
 		}
-		if isBusy && now.Sub(lastPoll) < busySleep {
+		if isBusy && now.Sub(lastPoll) < BusySleep {
 			w.poller.SuspendWakeups()
-			SleepPrecisely(busySleep)
+			SleepPrecisely(BusySleep)
 		}
 	}
 	for _, c := range w.connections {
@@ -143,6 +147,12 @@ func (w *worker) serveConnection(c *connection) {
 
 // SleepPrecisely blocks its thread for duration plus about 50 microseconds. A Go timer can be a millisecond late.
 func SleepPrecisely(duration time.Duration) {
+	// With processors to spare, a short sleep keeps its own. It could otherwise wait for one during a collection.
+	const minProcessorCount = 8
+	if duration <= BusySleep && processorCount >= minProcessorCount {
+		poller.Sleep(duration)
+		return
+	}
 	timeout := unix.NsecToTimeval(int64(duration))
 	_, _ = unix.Select(0, nil, nil, nil, &timeout)
 }

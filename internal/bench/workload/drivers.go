@@ -17,7 +17,7 @@ import (
 )
 
 // maxRatePerScheduler keeps each scheduling goroutine well below one core.
-const maxRatePerScheduler = 60_000
+const maxRatePerScheduler = 100_000
 
 var errOverload = errors.New("not sent: too many requests in flight")
 
@@ -105,12 +105,12 @@ func (r *runner) startOpenLoop(ctx context.Context) {
 }
 
 func (r *runner) runScheduler(ctx context.Context, random *rand.Rand, rate float64, issue func(*rand.Rand, time.Duration)) {
-	const minSleep, maxSleep = 100 * time.Microsecond, 20 * time.Millisecond
+	const maxSleep = 20 * time.Millisecond
 	for intended := r.statistics.loadStart; ; {
 		intended += time.Duration(min(random.ExpFloat64()/rate, 1e6) * 1e9)
 		now := r.getTime()
 		for ; now < intended && ctx.Err() == nil; now = r.getTime() {
-			etcdconn.SleepPrecisely(min(max(intended-now, minSleep), maxSleep))
+			etcdconn.SleepPrecisely(min(max(intended-now, etcdconn.BusySleep), maxSleep))
 		}
 		if ctx.Err() != nil {
 			return

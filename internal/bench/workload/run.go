@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -190,6 +191,10 @@ func (r *runner) applyLoad(ctx context.Context) {
 	config := &r.config
 	r.report.ConnectionCount, _ = r.pool.CountConnections()
 	r.logf("starting the load on %d objects over %d connections", r.report.ObjectCount, r.report.ConnectionCount)
+	// This memory is never touched. It raises the heap goal, so that collections are rare at any rate.
+	const ballastBytesPerRate, maxBallastBytes = 4 << 10, 1 << 30
+	defer runtime.KeepAlive(make([]byte, int(min((config.ReadRate+config.WriteRate)/float64(config.ProcessCount)*ballastBytesPerRate, maxBallastBytes))))
+	runtime.GC()
 	ctx, r.stopLoad = context.WithCancel(ctx)
 	r.report.StartTime = time.Now()
 	r.statistics.startWindow(config, r.getTime())
