@@ -79,12 +79,12 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 	c.prefetcher.startPages(r, lastKey, t.latestCount >= len(c.prefetcher.strides)/2)
 }
 
-// estimateRemainingCount returns about the number of keys in the span of a pinned request, or zero.
-func (t *cursorTable) estimateRemainingCount(request ListRequest) (count int64) {
+// estimateSpan returns about the number of keys in the span of a pinned request and their mean size, or zeros.
+func (t *cursorTable) estimateSpan(request ListRequest) (count, keyBytes int64) {
 	for _, c := range t.cursors[cursorKey{request.Span.End, request.Revision}] {
-		count = max(count, c.remainingCount)
+		count, keyBytes = max(count, c.remainingCount), max(keyBytes, c.servedBytes/c.servedCount)
 	}
-	return count
+	return count, keyBytes
 }
 
 // findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list

@@ -26,6 +26,8 @@ type Dependencies struct {
 	View      *cluster.View
 	Shards    ShardClient
 	Revisions watch.RevisionSource
+	// StartRevisionReads, if not nil, sends the waiting reads of Revisions before the next tick.
+	StartRevisionReads func()
 	// Bounds is used only while View shows a sequencer with bounds.
 	Bounds interface {
 		pointread.Sequencer

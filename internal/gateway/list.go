@@ -108,7 +108,9 @@ type List struct {
 	isBulk bool
 	// spanCount is the number of keys in the span. It is an estimate until they are counted.
 	spanCount int64
-	isClosed  bool
+	// keyBytes is the mean size of the keys in earlier pages, or zero.
+	keyBytes int64
+	isClosed bool
 }
 
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
@@ -130,7 +132,8 @@ func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 }
 
 func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *List {
-	l := &List{gateway: g, request: request, sink: sink, isPrefetched: sink == nil, start: start, spanCount: g.cursors.estimateRemainingCount(request)}
+	l := &List{gateway: g, request: request, sink: sink, isPrefetched: sink == nil, start: start}
+	l.spanCount, l.keyBytes = g.cursors.estimateSpan(request)
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
@@ -151,6 +154,10 @@ func (l *List) fetchHeaderRevision() {
 			l.resumeFlush()
 		}
 	})
+	// The pages of a long list are sequential, so a tick for each would add up to many seconds.
+	if l.isLong() && l.request.Limit > l.gateway.loop.Tuning.Lists.SmallKeyCount && l.gateway.dependencies.StartRevisionReads != nil {
+		l.gateway.dependencies.StartRevisionReads()
+	}
 }
 
 // Acknowledge reports that the oldest unacknowledged chunk has left the process. It releases that

@@ -13,6 +13,14 @@ func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 	return slices.ContainsFunc(routes, func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
 }
 
+// isSingleScan reports whether the list is a later page that one scan can read and count. Its replica has then read
+// it ahead, whichever gateway served the page before.
+func (r *listReader) isSingleScan() bool {
+	g, limit := r.gateway, r.getLimit()
+	return r.isPinned() && !r.isPrefetched && !r.isBulk && limit > g.loop.Tuning.Lists.SmallKeyCount && limit <= g.loop.Tuning.Lists.InitialSegmentKeyCount &&
+		limit*r.keyBytes <= g.admission.getReservation(classContinuation)/2
+}
+
 // planFirstScan returns the class and the limit of the request that counts the first route. It
 // also reads keys unless that could make a small list wait, or hold memory for a dead shard.
 func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
@@ -23,7 +31,7 @@ func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 		return classSmall, 0
 	case limit <= smallKeyCount || span.IsSingleKey():
 		return classSmall, min(limit, smallKeyCount)
-	case r.isLong() || r.account.canStartAtOnce(class, routes[0].Shard):
+	case r.isLong() || r.isSingleScan() || r.account.canStartAtOnce(class, routes[0].Shard):
 		return class, limit
 	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
 		return classSmall, smallKeyCount
@@ -63,12 +71,16 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	routes := r.gateway.getState().Routing.Partition(span)
 	var uncounted []int
 	for index, route := range routes {
-		count, found := r.findCachedCount(route)
+		var count int64
+		found := false
+		if index > 0 || !r.isSingleScan() {
+			count, found = r.findCachedCount(route)
+		}
 		if r.parts = append(r.parts, part{route.Span, count}); !found {
 			uncounted = append(uncounted, index)
 		}
 	}
-	if r.request.Revision > 0 && r.request.Limit > 0 && !r.gateway.isAnyUnresponsive(routes) {
+	if r.request.Revision > 0 && r.request.Limit > 0 && !r.isSingleScan() && !r.gateway.isAnyUnresponsive(routes) {
 		// A pinned page follows a full one, so it is probably full too.
 		r.startSegments(r.getLimit())
 	}

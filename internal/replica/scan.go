@@ -15,11 +15,27 @@ import (
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
+	sendPage := func(reply wire.ShardReply, releaseSlot func()) {
+		r.sendScanResult(caller, reply, releaseSlot)
+		if scanned, isScanned := reply.(*wire.ScanReply); isScanned {
+			r.readNextPage(request, scanned)
+		}
+	}
+	r.takeNextPage(request, func(reply *wire.ScanReply) {
+		if reply == nil {
+			r.runScan(request, sendPage)
+		} else {
+			sendPage(reply, func() {})
+		}
+	})
+}
+
+func (r *replica) runScan(request *wire.ScanRequest, done scanCallback) {
 	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
 	if request.Hint != nil {
 		queued.flow.attribute = request.Hint.Requirements[0].Attribute
 	}
-	r.admitScan(caller, queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), func() (scanFunction, wire.ShardReply) {
+	r.admitScan(queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), done, func() (scanFunction, wire.ShardReply) {
 		if refusal := r.checkScanAccess(request); refusal != nil {
 			return nil, refusal
 		}
@@ -42,7 +58,8 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 	if request.IsUrgent {
 		queued.expectedDuration, queued.weight = scanStartTime, urgentWeight
 	}
-	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.ShardReply) {
+	sendChanges := func(reply wire.ShardReply, releaseSlot func()) { r.sendScanResult(caller, reply, releaseSlot) }
+	r.admitScan(queued, request.Closed, sendChanges, func() (scanFunction, wire.ShardReply) {
 		if refusal := r.checkChangesAccess(request); refusal != nil {
 			return nil, refusal
 		}
@@ -88,9 +105,20 @@ func (r *replica) clampPageBytes(maxBytes int64) int64 {
 // scanFunction reads the store in the background.
 type scanFunction func() (wire.ShardReply, error)
 
+// scanCallback receives the reply or the refusal of a scan, and must lead to one call of releaseSlot.
+type scanCallback func(reply wire.ShardReply, releaseSlot func())
+
+func (r *replica) sendScanResult(caller eventloop.Caller, reply wire.ShardReply, releaseSlot func()) {
+	*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+	r.service.scanPacer.paceReply(wire.GetPageBytes(reply), func() {
+		r.loop.Reply(caller, reply)
+		releaseSlot()
+	})
+}
+
 // admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
-// or sends the refusal that accompanies nil.
-func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision domain.Revision, prepare func() (scanFunction, wire.ShardReply)) {
+// or passes done the refusal that accompanies nil.
+func (r *replica) admitScan(queued queuedScan, revision domain.Revision, done scanCallback, prepare func() (scanFunction, wire.ShardReply)) {
 	queued.run = func(isAdmitted bool, releaseSlot func()) {
 		var scan scanFunction
 		var refusal wire.ShardReply = newRefusal(wire.StatusBusy)
@@ -98,9 +126,7 @@ func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision
 			scan, refusal = prepare()
 		}
 		if scan == nil {
-			*refusal.GetHeader() = r.group.GetHeader(refusal.GetHeader().Status)
-			r.loop.Reply(caller, refusal)
-			releaseSlot()
+			done(refusal, releaseSlot)
 			return
 		}
 		var reply wire.ShardReply
@@ -111,29 +137,23 @@ func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision
 			return err
 		}, func(isValid bool) {
 			if !isValid || !isIntact {
-				r.refuse(caller, wire.StatusBusy)
-				releaseSlot()
-				return
+				reply = newRefusal(wire.StatusBusy)
 			}
-			*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
-			r.service.scanPacer.paceReply(wire.GetPageBytes(reply), func() {
-				r.loop.Reply(caller, reply)
-				releaseSlot()
-			})
+			done(reply, releaseSlot)
 		})
 	}
 	if failpoint.IsEnabled("scan-before-close") {
 		revision = 0
 	}
 	if revision > r.closed && !r.isCurrent() {
-		r.refuse(caller, wire.StatusBusy)
+		done(newRefusal(wire.StatusBusy), func() {})
 		return
 	}
 	r.waitUntilClosed(revision, func(isClosed bool) {
 		if isClosed {
 			r.service.scans.addScan(queued)
 		} else {
-			r.refuse(caller, wire.StatusBusy)
+			done(newRefusal(wire.StatusBusy), func() {})
 		}
 	})
 }

@@ -56,6 +56,7 @@ type Service struct {
 	requests   requestMeter
 	scans      scanQueue
 	scanPacer  *scanPacer
+	nextPages  []*nextPage
 	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes

@@ -134,6 +134,9 @@ func (c *Client) Allocate(count int, done func(Range)) {
 	c.triggerStartInTick()
 }
 
+// StartAllocation sends the waiting calls of Allocate before the next tick.
+func (c *Client) StartAllocation() { c.triggerStart() }
+
 // AllocateAsLeader is Allocate for the leader of a shard, which must use no other way to allocate
 // the revisions of its log. Trust interprets the result.
 //

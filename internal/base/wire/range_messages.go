@@ -52,6 +52,12 @@ type ScanRequest struct {
 	Hint *selector.Hint
 }
 
+// IsListPage reports whether the request is for a later page of a list, with over smallKeyCount keys and its count.
+// The request for the page after it then differs only in Span.Start.
+func (m *ScanRequest) IsListPage(smallKeyCount int64) bool {
+	return m.IsPinned && m.WithCount && m.Limit > smallKeyCount && m.Hint == nil
+}
+
 // codeHint drops the hint before format version 6.
 func codeHint(c *codec.Codec, hint **selector.Hint) {
 	if c.HasVersion(codec.Version6) {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/rovana-cloud/kshard/internal/base/selector"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
@@ -56,6 +57,9 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		c.trace.key = cmp.Or(scope.Namespace, scope.Type, span.Start)
 	}
 	stream.HasOwnLimits, stream.NewPadding = true, c.newPadding
+	if request.Revision > 0 && request.Limit > wire.MaxSmallLimit {
+		stream.ExpectPages()
+	}
 	stream.OnClose = func() { h.runOnLoop(c.close) }
 	h.runOnLoop(c.start)
 }

@@ -50,6 +50,8 @@ type connection struct {
 	phaseTime time.Duration
 	// hasFailed is set by a protocol error. Later input is discarded.
 	hasFailed bool
+	// eagerSweepCount is the number of sweeps after which the connection leaves the eagerSet, or zero outside it.
+	eagerSweepCount uint8
 
 	streams      streamTable
 	lastStreamID uint32
@@ -160,7 +162,7 @@ func (c *connection) consumeSocketData(data []byte) {
 
 // writeBacklog reports whether the socket accepted all of the backlog.
 func (c *connection) writeBacklog() bool {
-	c.worker.tick.hasTransfer = true
+	c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || c.eagerSweepCount == 0
 	if c.backlog = c.writeSome(c.backlog); len(c.backlog) > 0 || c.phase == phaseClosed {
 		return false
 	}
@@ -187,7 +189,10 @@ func (c *connection) writeSome(data []byte) []byte {
 
 func (c *connection) setInterest(isReading bool) {
 	c.isReadingDuringBacklog = isReading && len(c.backlog) > 0
-	if c.phase != phaseClosed && c.worker.poller.SetInterest(c.descriptor, isReading, len(c.backlog) > 0) != nil {
+	setInterest := func(sockets *poller.Poller) error {
+		return sockets.SetInterest(c.descriptor, isReading, len(c.backlog) > 0)
+	}
+	if c.phase != phaseClosed && (setInterest(c.worker.poller) != nil || (c.eagerSweepCount > 0 && setInterest(c.worker.eager.poller) != nil)) {
 		c.close()
 	}
 }
@@ -274,6 +279,7 @@ func (c *connection) close() {
 	c.updateBacklogCharge()
 	delete(c.worker.connections, c.descriptor)
 	c.worker.poller.Remove(c.descriptor)
+	c.worker.eager.removeConnection(c)
 	_ = unix.Close(c.descriptor)
 	c.worker.server.connectionCount.Add(-1)
 }

@@ -13,7 +13,7 @@ import (
 
 func newSocketlessConnection(handler Handler) *connection {
 	server := newServer(nil, Options{WorkerCount: 1, MaxStreamsPerConnection: 8, NewHandler: func() Handler { return handler }})
-	return newConnection(newWorker(server, nil), -1, nil)
+	return newConnection(newWorker(server, nil, nil), -1, nil)
 }
 
 // runConnection feeds input to a connection without a socket, in pieces of readSize bytes, and

@@ -21,7 +21,7 @@ func newManualWorker(t *testing.T, options Options) *worker {
 	options.NewHandler = func() Handler { return newTestHandler() }
 	sockets, err := poller.New()
 	require.NoError(t, err)
-	w := newWorker(newServer(nil, options), sockets)
+	w := newWorker(newServer(nil, options), sockets, nil)
 	t.Cleanup(func() {
 		w.closeConnections()
 		sockets.Close()

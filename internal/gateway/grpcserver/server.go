@@ -26,7 +26,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/net/handshake"
-	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // Method is the implementation of one gRPC method.
@@ -148,14 +147,14 @@ func newServer(listener net.Listener, options Options) *Server {
 func Start(listener net.Listener, options Options) (*Server, error) {
 	s := newServer(listener, options)
 	for range s.options.WorkerCount {
-		sockets, err := poller.New()
+		w, err := openWorker(s)
 		if err != nil {
 			for _, w := range s.workers {
-				w.poller.Close()
+				w.closePollers()
 			}
 			return nil, fmt.Errorf("create a socket poller: %w", err)
 		}
-		s.workers = append(s.workers, newWorker(s, sockets))
+		s.workers = append(s.workers, w)
 	}
 	for _, w := range s.workers {
 		s.workerGroup.Go(w.run)

@@ -68,3 +68,28 @@ func TestCallsSucceedWhilePacingChanges(t *testing.T) {
 		ticks.Wait()
 	})
 }
+
+func TestPacedServerReadsAConnectionWithPagesAtOnce(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newFrameClient(t)
+	client.startCall(1, "Hold", nil)
+	held := receiveValue(t, f.heldStreams)
+	w, done := held.connection.worker, make(chan struct{})
+	runOnWorker := func(action func()) {
+		w.post(func() { action(); done <- struct{}{} })
+		<-done
+	}
+	f.server.SetPaced(true)
+	runOnWorker(held.ExpectPages)
+	f.runTick()
+	client.startCall(3, "Hold", nil)
+	receiveValue(t, f.heldStreams)
+
+	runOnWorker(w.eager.expireConnections)
+	runOnWorker(w.eager.expireConnections)
+	client.startCall(5, "Hold", nil)
+	require.Never(t, func() bool { return len(f.heldStreams) > 0 }, 50*time.Millisecond, time.Millisecond)
+	f.runTick()
+	require.Len(t, f.heldStreams, 1)
+	f.server.SetPaced(false)
+}

@@ -44,8 +44,10 @@ type worker struct {
 	// mutex guards the fields of this group.
 	mutex   sync.Mutex
 	mailbox []command
-	// isWaiting is true while the worker may block in the poller and nobody has interrupted it.
+	// isWaiting is true while the worker may block in a poller and nobody has interrupted it.
 	isWaiting bool
+	// awaited is the poller of that wait.
+	awaited *poller.Poller
 	// isParked is true if only an interrupt can end that wait.
 	isParked  bool
 	isStopped bool
@@ -60,6 +62,7 @@ type worker struct {
 	// now advances by one interval in each sweep, so that a pause of the server does not count against its clients.
 	now     time.Duration
 	tick    workerTick
+	eager   eagerSet
 	budgets budgets
 
 	// These buffers and decoders serve one connection at a time and hold nothing between turns.
@@ -74,8 +77,9 @@ type worker struct {
 	freeStreams flowcontrol.FreeList[Stream]
 }
 
-func newWorker(server *Server, sockets *poller.Poller) *worker {
+func newWorker(server *Server, sockets, eagerSockets *poller.Poller) *worker {
 	w := &worker{
+		eager:  eagerSet{poller: eagerSockets},
 		server: server, options: &server.options, handler: server.options.NewHandler(), poller: sockets,
 		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize), budgets: server.budgets.newBuffers(),
 	}
@@ -84,6 +88,24 @@ func newWorker(server *Server, sockets *poller.Poller) *worker {
 	}
 	w.framer, w.headerDecoder = http2.NewFramer(nil, &w.frameReader), newHeaderDecoder(w.handler)
 	return w
+}
+
+func openWorker(server *Server) (*worker, error) {
+	sockets, err := poller.New()
+	if err != nil {
+		return nil, err
+	}
+	eagerSockets, err := poller.New()
+	if err != nil {
+		sockets.Close()
+		return nil, err
+	}
+	return newWorker(server, sockets, eagerSockets), nil
+}
+
+func (w *worker) closePollers() {
+	w.poller.Close()
+	w.eager.poller.Close()
 }
 
 func (w *worker) enqueue(stream *Stream, item outputItem) {
@@ -104,7 +126,7 @@ func (w *worker) wake() {
 	w.mutex.Lock()
 	if w.isWaiting {
 		w.isWaiting = false
-		w.poller.Interrupt()
+		w.awaited.Interrupt()
 	}
 	w.mutex.Unlock()
 }
@@ -127,8 +149,8 @@ func (w *worker) wakeOrRun() {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isWaiting = w.isIdle() && !w.tick.shouldRead() && !w.isStopping; !w.isWaiting {
-		w.poller.Interrupt()
+	if w.isWaiting = w.isIdle() && !w.tick.shouldRead() && len(w.eager.connections) == 0 && !w.isStopping; !w.isWaiting {
+		w.awaited.Interrupt()
 	}
 }
 
@@ -149,7 +171,7 @@ func (w *worker) run() {
 	w.runCommands()
 	w.handler.FinishBatch()
 	w.budgets.flushBuffers()
-	w.poller.Close()
+	w.closePollers()
 }
 
 func (w *worker) runTurn(readyDescriptors []int, writeLimit int) {
@@ -186,23 +208,29 @@ func (w *worker) waitForSockets() []int {
 		return nil
 	}
 	w.mutex.Lock()
-	isIdle, shouldRead := w.isIdle(), w.tick.shouldRead()
-	w.isWaiting, w.isParked = isIdle, !shouldRead
+	isIdle, shouldRead, sockets := w.isIdle(), w.tick.shouldRead(), w.poller
+	if !shouldRead && len(w.eager.connections) > 0 {
+		shouldRead, sockets = true, w.eager.poller
+	}
+	w.isWaiting, w.isParked, w.awaited = isIdle, !shouldRead, sockets
 	w.mutex.Unlock()
+	if sockets != w.poller {
+		w.poller.SuspendWakeups()
+	}
 	var descriptors []int
 	switch {
 	case isIdle && shouldRead:
-		descriptors = w.poller.Wait()
+		descriptors = sockets.Wait()
 	case isIdle:
-		w.poller.WaitForInterrupt()
+		sockets.WaitForInterrupt()
 	case shouldRead:
-		return w.poller.Poll()
+		return sockets.Poll()
 	default:
 		return nil
 	}
 	w.mutex.Lock()
 	if !w.isWaiting {
-		w.poller.ClearInterrupt()
+		sockets.ClearInterrupt()
 	}
 	w.isWaiting = false
 	w.mutex.Unlock()
@@ -253,6 +281,7 @@ func (w *worker) scheduleSweep() {
 				c.checkTimeouts()
 			}
 			w.closeStalledFrames()
+			w.eager.expireConnections()
 			w.scheduleSweep()
 		})
 	})

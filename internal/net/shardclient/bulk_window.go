@@ -1,7 +1,10 @@
 package shardclient
 
 import (
+	"strconv"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -66,9 +69,11 @@ type bulkCall struct {
 	fillRatio *float64
 	isUrgent  bool
 	isCount   bool
-	send      func()
-	node      domain.NodeID
-	sendTime  time.Duration
+	// affinity is a hash that the pages of one list share, or zero. Their replica reads each of them ahead.
+	affinity uint64
+	send     func()
+	node     domain.NodeID
+	sendTime time.Duration
 	// hasWaited is set if start returned before send ran.
 	hasWaited bool
 	// item is queued while the call waits, and chargedBytes is set while it is open.
@@ -89,6 +94,9 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	switch typed := request.(type) {
 	case *wire.ScanRequest:
 		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
+		if typed.IsListPage(w.loop.Tuning.Lists.SmallKeyCount) {
+			call.affinity = xxhash.Sum64String(strconv.FormatInt(int64(typed.Revision), 10) + typed.Span.End)
+		}
 		if call.maxBytes, call.isCount = typed.MaxBytes, typed.Limit == 0; typed.Limit > wire.MaxSmallLimit {
 			if call.fillRatio = &w.scanFillRatio; typed.Hint != nil {
 				// Each scan of a filtered list has another end.

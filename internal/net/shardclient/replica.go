@@ -30,12 +30,12 @@ func (c *Client) GetKnownLeader(shard domain.ShardID) domain.NodeID { return c.g
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
 // calls rotate over the replicas with a working direct link, or else with a relay. It returns one of avoided only if no other node answers.
 func (c *Client) SelectReplica(shard domain.ShardID, avoided ...domain.NodeID) domain.NodeID {
-	return c.getShard(shard).selectReplica(false, avoided)
+	return c.getShard(shard).selectReplica(false, 0, avoided)
 }
 
 // selectReplica rotates over the healthiest replicas. The first attempt of a scan goes to the one of them with the fewest
-// open pages. The leader counts as having one more.
-func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID) (selected domain.NodeID) {
+// open pages. The leader counts as having one more. With a nonzero affinity, all gateways choose the same one instead.
+func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided []domain.NodeID) (selected domain.NodeID) {
 	c := s.client
 	shard := c.view.GetState().FindShard(s.id)
 	if shard == nil {
@@ -62,7 +62,9 @@ func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID)
 			penalty += 2
 		}
 		load := 0
-		if isFirstAttempt {
+		if isFirstAttempt && affinity != 0 {
+			load = (position + int(affinity>>40)) % len(shard.Replicas)
+		} else if isFirstAttempt {
 			if load = c.bulk.openCounts[node]; node == s.leader {
 				load++
 			}
@@ -173,7 +175,7 @@ type replicaResult struct {
 func (s *shardState) callReplica(task *eventloop.Task, scan *scanAttempts, retry eventloop.Retry, failedNodes [2]domain.NodeID) replicaResult {
 	isFirstAttempt := retry == eventloop.Retry{}
 	loop, call := s.client.loop, s.client.bulk.newCall(scan.request)
-	node := s.selectReplica(isFirstAttempt, failedNodes[:])
+	node := s.selectReplica(isFirstAttempt, call.affinity, failedNodes[:])
 	pages := call.getPageQueue(node)
 	var pageItem *flowcontrol.Item[bulkFlow, func()]
 	var queueTimer *eventloop.Timer
@@ -190,7 +192,7 @@ func (s *shardState) callReplica(task *eventloop.Task, scan *scanAttempts, retry
 		}
 		send := func() {
 			if queueTimer.Stop(); call.hasWaited || (pageItem != nil && loop.GetPath(node).IsSilent()) {
-				node = s.selectReplica(isFirstAttempt, failedNodes[:])
+				node = s.selectReplica(isFirstAttempt, call.affinity, failedNodes[:])
 			}
 			s.sendAttempt(scan, call, node, retry, resolve)
 		}

@@ -143,3 +143,36 @@ func TestDistantReplicaServesIfTheNearOneCannot(t *testing.T) {
 	w.RunFor(3 * time.Second)
 	require.Equal(t, wire.StatusOK, status)
 }
+
+func TestAllGatewaysSendThePagesOfAListToOneReplica(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	nodes, nodesByRevision, usedNodes := []domain.NodeID{1, 2, 3}, map[domain.Revision]map[domain.NodeID]bool{}, map[domain.NodeID]bool{}
+	for _, node := range nodes {
+		loop, header := w.StartNode(node).Loop, wire.Header{Leader: 1, Term: 1}
+		answerProbes(loop, &header)
+		eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.ScanRequest) {
+			nodesByRevision[request.Revision][node], usedNodes[node] = true, true
+			loop.Reply(caller, &wire.ScanReply{Header: header})
+		})
+	}
+	for id := range domain.NodeID(3) {
+		gateway := w.StartNode(4 + id)
+		gateway.Run(func() {
+			client := New(gateway.Loop, newView(nodes, nodes), nil)
+			for revision := range domain.Revision(12) {
+				nodesByRevision[revision] = map[domain.NodeID]bool{}
+				gateway.Loop.StartTask(func(task *eventloop.Task) {
+					for range 5 {
+						client.Scan(task, wire.ScanRequest{Span: firstSpan, Revision: revision, Limit: 500, IsPinned: true, WithCount: true})
+					}
+				})
+			}
+		})
+	}
+	w.RunFor(time.Second)
+	for revision, listNodes := range nodesByRevision {
+		require.Len(t, listNodes, 1, "revision %d", revision)
+	}
+	require.Len(t, usedNodes, len(nodes))
+}

@@ -141,7 +141,8 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.self.HasRole(cluster.RoleGateway) {
 		n.reader = pointread.NewReader(loop, n.View, n.Sequencer, n.Shards)
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
-			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Bounds: n.Sequencer, Compact: n.compactHistory,
+			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, StartRevisionReads: n.Sequencer.StartAllocation,
+			Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
 		n.Erasure = &erasure.Driver{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer}
 		n.Deleter = rangedelete.NewDeleter(loop, n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)

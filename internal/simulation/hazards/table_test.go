@@ -72,6 +72,7 @@ var hazards = []hazard{
 	{name: "list-closed-at-bound", fault: "lagging replicas"},
 	{name: "leader-declares-no-namespace", fault: "lagging replicas"},
 	{name: "leader-declares-no-type", fault: "lagging replicas"},
+	{name: "next-page-keeps-count"},
 
 	// Bounds of watches.
 	{name: "feed-closed-at-bound", fault: "lagging replicas"},
