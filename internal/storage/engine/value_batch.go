@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"reflect"
 	"slices"
 
@@ -36,6 +37,19 @@ func (b *ValueBatch) AddValue(iterator *Iterator, itemIndex int) (value []byte, 
 	lazy, b.handles = lazy.Clone(b.handles, &deferred.fetcher)
 	deferred.handle = lazy.ValueOrHandle
 	return nil, true
+}
+
+// ListItems returns the item indexes of the deferred values.
+func (b *ValueBatch) ListItems() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index := 0; index < len(b.deferred) && yield(b.deferred[index].itemIndex); index++ {
+		}
+	}
+}
+
+// RemoveItems drops the deferred values for whose item index shouldRemove returns true.
+func (b *ValueBatch) RemoveItems(shouldRemove func(itemIndex int) bool) {
+	b.deferred = slices.DeleteFunc(b.deferred, func(deferred deferredValue) bool { return shouldRemove(deferred.itemIndex) })
 }
 
 // GetByteCount returns the total size of the deferred values.

@@ -72,7 +72,25 @@ func (p *pageScanner) readPage(v *view) error {
 	if err != nil && !p.reply.HasMore {
 		return err
 	}
+	p.copyCachedValues()
 	return p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value })
+}
+
+// copyCachedValues takes from the cache what loader has deferred. The lookups of a whole page overlap their misses of the CPU caches.
+func (p *pageScanner) copyCachedValues() {
+	page, batch := p.reply.KeyValues, &p.loader.batch
+	keys := make([]string, 0, len(page))
+	for index := range batch.ListItems() {
+		keys = append(keys, page[index].Key)
+	}
+	p.store.TouchKeys(keys)
+	batch.RemoveItems(func(index int) bool {
+		value, isCached := p.store.peekValue(page[index].Key, page[index].ModRevision)
+		if isCached {
+			page[index].Value = value
+		}
+		return isCached
+	})
 }
 
 func (p *pageScanner) scanBlocks(v *view) error {
@@ -120,11 +138,7 @@ func (p *pageScanner) scanBlock(span keyspace.Span) error {
 func (p *pageScanner) addKey() error {
 	version, err := p.versions.readMetadata(p.versions.getUserKey())
 	if err == nil && !p.request.KeysOnly {
-		var isCached bool
-		version.Value, isCached = p.store.peekValue(version.Key, version.ModRevision)
-		if !isCached {
-			version.Value, _, err = p.loader.addValue(p.versions, len(p.reply.KeyValues))
-		}
+		version.Value, _, err = p.loader.addValue(p.versions, len(p.reply.KeyValues))
 		p.remainingBytes -= p.versions.getValueSize()
 	}
 	p.remainingBytes -= itemOverhead + len(version.Key)
