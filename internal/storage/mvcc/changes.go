@@ -134,35 +134,6 @@ func (i *versionIterator) copyChange(c change, values *arena) (domain.StoredVers
 	return i.copyVersion(c.key, values)
 }
 
-// readEvent takes from versions only what the cache lacks.
-func (s *Store) readEvent(c change, omitsPrevious bool, versions *versionIterator, values *arena) (event domain.Event, err error) {
-	event.Current = domain.KeyValue{Key: c.key, ModRevision: c.revision}
-	hasCurrent, hasPrevious := c.isTombstone, c.isCreation || omitsPrevious
-	// The cache may report a key as absent whose versions have been discarded since versions was opened.
-	if !hasCurrent {
-		event.Current, _ = s.cache.newKey(c.key).getVersion(c.revision, false)
-		hasCurrent = event.Current.IsLive()
-	}
-	if !hasPrevious {
-		event.Previous, _ = s.cache.newKey(c.key).getVersion(c.revision-1, false)
-		hasPrevious = event.Previous.IsLive()
-	}
-	if hasCurrent && hasPrevious {
-		return event, nil
-	}
-	if hasCurrent {
-		err = versions.seekChange(c)
-	} else {
-		var current domain.StoredVersion
-		current, err = versions.copyChange(c, values)
-		event.Current = current.KeyValue
-	}
-	if err == nil && !hasPrevious {
-		event.Previous, err = versions.copyPrevious(c.key, values)
-	}
-	return event, err
-}
-
 // ReadChanges returns the events of the request's span above After and at or below through. It
 // sets Events, Through and HasMore, or else Status and CompactRevision. A reply with HasMore may
 // have no events, but its Through is above After. The error may be ErrRevisionTooLarge.
@@ -194,18 +165,13 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	if through <= after || span.IsEmpty() {
 		return reply, nil
 	}
-	var values arena
-	var meter revisionMeter
+	reader := eventReader{store: s, versions: versions, omitsPrevious: request.IsForBackup}
 	query := changeQuery{span: span, after: after, through: through, maxBytes: getByteLimit(request.MaxBytes)}
 	query.visit = func(c change) (int, error) {
 		if c.revision < compactRevision {
 			return 0, ErrCompacted
 		}
-		event, err := s.readEvent(c, request.IsForBackup, versions, &values)
-		if reply.Events = append(reply.Events, event); err == nil {
-			err = meter.addEvent(&event)
-		}
-		return GetItemSize(&event.Current) + GetItemSize(&event.Previous), err
+		return reader.addEvent(c)
 	}
 	if isKey {
 		reply.Through, err = visitKey(&v, query)
@@ -215,8 +181,12 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	if errors.Is(err, ErrCompacted) {
 		return compacted, nil
 	}
-	if errors.Is(err, ErrRevisionTooLarge) && meter.revision-1 > after {
+	reply.Events = reader.events
+	if meter := &reader.meter; errors.Is(err, ErrRevisionTooLarge) && meter.revision-1 > after {
 		reply.Events, reply.Through, err = reply.Events[:len(reply.Events)-meter.eventCount], meter.revision-1, nil
+	}
+	if err == nil {
+		err = reader.loadValues()
 	}
 	reply.HasMore = reply.Through < through
 	return reply, err

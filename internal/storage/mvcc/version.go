@@ -177,16 +177,6 @@ func (i *versionIterator) copyVersion(key string, values *arena) (domain.StoredV
 	return version, err
 }
 
-// copyPrevious moves to the preceding version of the key that seekVersion found, and returns it.
-// It returns zero if that version is absent or a tombstone.
-func (i *versionIterator) copyPrevious(key string, values *arena) (domain.KeyValue, error) {
-	if !i.Next() || !i.isLive() {
-		return domain.KeyValue{}, i.Error()
-	}
-	version, err := i.copyVersion(key, values)
-	return version.KeyValue, err
-}
-
 // arena copies the values of one reply into a few allocations that grow with the reply.
 type arena struct {
 	free      []byte

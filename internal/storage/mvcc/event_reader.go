@@ -1,0 +1,87 @@
+package mvcc
+
+import "github.com/rovana-cloud/kshard/internal/base/domain"
+
+// eventReader builds the events of one reply. It takes from versions only what the cache lacks, and reads the
+// separated values at the end, which bypasses the block cache.
+type eventReader struct {
+	store         *Store
+	versions      *versionIterator
+	omitsPrevious bool
+
+	events []domain.Event
+	// The item index of loader is twice the index in events, plus one for the previous version.
+	loader        valueLoader
+	deferredBytes int
+	// meter gets only the events that share their revision.
+	meter revisionMeter
+}
+
+// addEvent appends the event of c, and returns its size.
+func (r *eventReader) addEvent(c change) (size int, err error) {
+	r.events, r.deferredBytes = append(r.events, domain.Event{Current: domain.KeyValue{Key: c.key, ModRevision: c.revision}}), 0
+	last := len(r.events) - 1
+	event := &r.events[last]
+	err = r.readVersions(c, event)
+	size = GetItemSize(&event.Current) + GetItemSize(&event.Previous) + r.deferredBytes
+	if err != nil || last == 0 || r.events[last-1].Current.ModRevision != c.revision {
+		return size, err
+	}
+	if err = r.loadValues(); err == nil && r.meter.revision != c.revision {
+		err = r.meter.addEvent(&r.events[last-1])
+	}
+	if err == nil {
+		err = r.meter.addEvent(event)
+	}
+	return size, err
+}
+
+func (r *eventReader) readVersions(c change, event *domain.Event) (err error) {
+	hasCurrent, hasPrevious := c.isTombstone, c.isCreation || r.omitsPrevious
+	// The cache may report a key as absent whose versions have been discarded since versions was opened.
+	cached := r.store.cache.newKey(c.key)
+	if !hasCurrent {
+		event.Current, _ = cached.getVersion(c.revision, false)
+		hasCurrent = event.Current.IsLive()
+	}
+	if !hasPrevious {
+		event.Previous, _ = cached.getVersion(c.revision-1, false)
+		hasPrevious = event.Previous.IsLive()
+	}
+	if hasCurrent && hasPrevious {
+		return nil
+	}
+	itemIndex := 2 * (len(r.events) - 1)
+	if err = r.versions.seekChange(c); err == nil && !hasCurrent {
+		event.Current, err = r.readVersion(c.key, itemIndex)
+	}
+	if err != nil || hasPrevious {
+		return err
+	}
+	if !r.versions.Next() || !r.versions.isLive() {
+		event.Previous = domain.KeyValue{}
+		return r.versions.Error()
+	}
+	event.Previous, err = r.readVersion(c.key, itemIndex+1)
+	return err
+}
+
+// readVersion returns the current version of r.versions, whose value may be left for loadValues.
+func (r *eventReader) readVersion(key string, itemIndex int) (domain.KeyValue, error) {
+	version, err := r.versions.readMetadata(key)
+	if err == nil {
+		version.Value, _, err = r.loader.addValue(r.versions, itemIndex)
+		r.deferredBytes += r.versions.getValueSize() - len(version.Value)
+	}
+	return version, err
+}
+
+func (r *eventReader) loadValues() error {
+	return r.loader.loadValues(func(itemIndex int, value []byte, _ domain.RequestID) {
+		if event := &r.events[itemIndex/2]; itemIndex%2 == 0 {
+			event.Current.Value = value
+		} else {
+			event.Previous.Value = value
+		}
+	})
+}
