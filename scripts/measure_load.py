@@ -29,7 +29,7 @@ Report = dict[str, Any]
 SCENARIO_FLAGS = {
     "steady": [],
     "storm": ["--storm-at", "10s", "--page-size", "500", "--end-after-storm"],
-    "storm-stream": ["--storm-at", "10s", "--stream-relists", "--end-after-storm"],
+    "storm-stream": ["--storm-at", "10s", "--stream-relists", "--list-timeout", "5m", "--end-after-storm"],
     "list": ["--list-type", "pods", "--list-page-size", "5000"],
 }
 POINT_OPERATIONS = {"read": "read", "write": "write", "write_to_watcher": "watcher"}
