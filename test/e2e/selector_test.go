@@ -43,12 +43,15 @@ func formatSelectedObjects() string {
 	return `{"apiVersion": "v1", "kind": "List", "items": [` + strings.Join(items, ",") + "]}"
 }
 
-// getFetchedCount returns the number of objects of a resource that server has read from the store for lists.
-func getFetchedCount(t *testing.T, server *kube.APIServer, resource string) int {
+// fetchedObjectsMetric counts the objects that a server has read from the store for lists.
+const fetchedObjectsMetric = "apiserver_storage_list_fetched_objects_total"
+
+// sumMetric adds the series of a metric for one resource.
+func sumMetric(t *testing.T, server *kube.APIServer, name, resource string) int {
 	metrics, err := server.Client.RESTClient().Get().AbsPath("/metrics").DoRaw(harness.NewContext(t))
 	require.NoError(t, err)
 	total := 0
-	for _, match := range regexp.MustCompile(`apiserver_storage_list_fetched_objects_total{.*resource="`+resource+`".*} (\d+)`).FindAllSubmatch(metrics, -1) {
+	for _, match := range regexp.MustCompile(name+`{.*resource="`+resource+`".*} (\d+)`).FindAllSubmatch(metrics, -1) {
 		count, err := strconv.Atoi(string(match[1]))
 		require.NoError(t, err)
 		total += count
@@ -79,10 +82,10 @@ func TestHintedReadsEqualStockReads(t *testing.T) {
 
 	for resource, fieldSelector := range map[schema.GroupVersionResource]string{pods: "spec.nodeName=x", widgets: "spec.color=red"} {
 		for _, limit := range []int64{0, 500} {
-			earlierCount := getFetchedCount(t, shared, resource.Resource)
+			earlierCount := sumMetric(t, shared, fetchedObjectsMetric, resource.Resource)
 			_, err := shared.DynamicClient.Resource(resource).List(ctx, metav1.ListOptions{FieldSelector: fieldSelector, LabelSelector: "tier=1", Limit: limit})
 			require.NoError(t, err)
-			require.Equal(t, 2, getFetchedCount(t, shared, resource.Resource)-earlierCount, "fetched %s", resource.Resource)
+			require.Equal(t, 2, sumMetric(t, shared, fetchedObjectsMetric, resource.Resource)-earlierCount, "fetched %s", resource.Resource)
 		}
 	}
 

@@ -121,6 +121,16 @@ func (c *ControlPlane) GetNodeToken(nodeName string) string {
 	return c.tokensByUser[AdminUser] + "-" + nodeName
 }
 
+// WriteServingPEM returns the path of a file with the API servers' certificate and its private key.
+func (c *ControlPlane) WriteServingPEM(t testing.TB) string {
+	t.Helper()
+	certificate, err := os.ReadFile(c.certificatePath)
+	require.NoError(t, err)
+	privateKey, err := os.ReadFile(c.privateKeyPath)
+	require.NoError(t, err)
+	return WriteTemporaryFile(t, "serving.pem", append(certificate, privateKey...))
+}
+
 // EnableStoreTLS makes the API servers that start later use mutual TLS with the store.
 func (c *ControlPlane) EnableStoreTLS(authorityPath, certificatePath, privateKeyPath string) {
 	c.storeScheme = "https://"

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/rest"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+	"github.com/rovana-cloud/kshard/test/harness/kube"
+)
+
+func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
+	controlPlane := kube.NewControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{}).Endpoints)
+	controlPlane.Version = kube.KshardAPIServer
+	servers := []*kube.APIServer{controlPlane.StartAPIServer(t), controlPlane.StartAPIServer(t)}
+	address, config := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)), rest.CopyConfig(servers[0].Config)
+	proxy := harness.StartProcess(t, filepath.Join(t.TempDir(), "haproxy.log"), "env",
+		"LISTEN_ADDRESS="+address, "SERVING_PEM="+controlPlane.WriteServingPEM(t), "API_CA="+config.CAFile,
+		"FIRST_SERVER="+strings.TrimPrefix(servers[0].Config.Host, "https://"), "SECOND_SERVER="+strings.TrimPrefix(servers[1].Config.Host, "https://"),
+		harness.FindProgram(t, "haproxy"), "-f", filepath.Join(harness.GetRepositoryRoot(t), "deploy", "route-watches.haproxy.cfg"))
+	config.Host = "https://" + address
+	ctx, client := harness.NewContext(t), dynamic.NewForConfigOrDie(config)
+	getResource := func(name string) dynamic.NamespaceableResourceInterface {
+		return client.Resource(schema.GroupVersionResource{Version: "v1", Resource: name})
+	}
+	proxy.WaitUntil(t, "the proxy serves", func() error {
+		_, err := getResource("pods").List(ctx, metav1.ListOptions{})
+		return err
+	})
+
+	// The servers themselves watch none of these types.
+	serverIndexes := map[string]int{}
+	for _, resource := range []string{"pods", "secrets", "serviceaccounts", "events", "podtemplates", "replicationcontrollers", "persistentvolumeclaims"} {
+		for _, namespace := range []string{"", "default", "kube-system", ""} {
+			_, err := getResource(resource).Namespace(namespace).Watch(ctx, metav1.ListOptions{})
+			require.NoError(t, err)
+		}
+		var counts []int
+		harness.WaitUntil(t, "the servers count the watches of "+resource, func() error {
+			counts = []int{sumMetric(t, servers[0], "kshard_apiserver_watchers", resource), sumMetric(t, servers[1], "kshard_apiserver_watchers", resource)}
+			if counts[0]+counts[1] != 4 {
+				return fmt.Errorf("the counts are %v", counts)
+			}
+			return nil
+		})
+		require.ElementsMatch(t, []int{0, 4}, counts, resource)
+		serverIndexes[resource] = slices.Index(counts, 4)
+	}
+	require.Subset(t, slices.Collect(maps.Values(serverIndexes)), []int{0, 1})
+
+	servers[serverIndexes["pods"]].Kill()
+	var watcher watch.Interface
+	harness.WaitUntil(t, "the other server takes the watches of pods", func() (err error) {
+		watcher, err = getResource("pods").Watch(ctx, metav1.ListOptions{})
+		return err
+	})
+	pod := createPod(t, servers[1-serverIndexes["pods"]], newPod("default", "example", nil))
+	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
+}
