@@ -52,7 +52,7 @@ func prepareList(c *testCluster) (*wire.ScanRequest, func() wire.ShardReply) {
 	request := &wire.ScanRequest{Target: testTarget, Span: testSpan, Limit: 3, WithCount: true, IsPinned: true}
 	for index := range 10 {
 		put := c.newPutRequest()
-		put.Write.Key += strconv.Itoa(index)
+		put.Key += strconv.Itoa(index)
 		request.Revision = c.callNode(c.leader, put).(*wire.WriteReply).Revision
 	}
 	return request, func() wire.ShardReply {
@@ -75,9 +75,10 @@ func TestLaterPagesOfAListAreReadAhead(t *testing.T) {
 		require.Equal(t, testKey+strconv.Itoa(index), reply.KeyValues[0].Key)
 		require.EqualValues(t, 10-index, reply.Count)
 		require.Equal(t, index < 9, reply.HasMore)
-		if index == 3 {
+		switch index {
+		case 3:
 			scans.freeSlots = 0 // The third page must need no slot.
-		} else if index == 6 {
+		case 6:
 			c.followers[0].Run(scans.releaseSlot)
 		}
 	}

@@ -42,7 +42,10 @@ func (b *ValueBatch) AddValue(iterator *Iterator, itemIndex int) (value []byte, 
 // ListItems returns the item indexes of the deferred values.
 func (b *ValueBatch) ListItems() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for index := 0; index < len(b.deferred) && yield(b.deferred[index].itemIndex); index++ {
+		for index := range b.deferred {
+			if !yield(b.deferred[index].itemIndex) {
+				return
+			}
 		}
 	}
 }
