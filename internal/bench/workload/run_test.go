@@ -86,6 +86,14 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
 }
 
+func TestStormOfStreamsEndsTheLoad(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.StormAt, config.StreamsRelists, config.EndsAfterStorm, config.Duration = 100*time.Millisecond, true, true, 2*time.Minute
+	report := runAndVerify(t, config)
+	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
+	assert.Less(t, report.MeasuredSeconds, config.Duration.Seconds())
+}
+
 func TestDependentReadsReplaceOtherReads(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
 	config.UseReferenceClients()
