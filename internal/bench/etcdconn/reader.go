@@ -35,8 +35,8 @@ func (r *frameReader) initialize(c *connection) {
 	r.connection, r.parser, r.decoder = c, http2.NewFramer(nil, &r.parserInput), hpack.NewDecoder(4096, r.handleHeaderField)
 }
 
-// receiveFrames serves a ready socket. It handles about as much input as fits in buffer.
-func (c *connection) receiveFrames(buffer []byte) {
+// receiveFrames serves a ready socket. It handles about as much input as fits in buffer, and returns its size.
+func (c *connection) receiveFrames(buffer []byte) (byteCount int) {
 	r, err := &c.reader, c.socket.flushUnsent()
 	if c.socketState == socketBlocked && len(c.socket.unsent) == 0 {
 		c.worker.scheduleConnection(c)
@@ -45,11 +45,13 @@ func (c *connection) receiveFrames(buffer []byte) {
 	for err == nil {
 		start := copy(buffer, r.partialFrame)
 		size, readErr := c.plaintext.Read(buffer[start:])
+		byteCount += size
 		err = cmp.Or(r.handleFrames(buffer[:start+size]), readErr)
 	}
 	if !isEndOfInput(err) {
 		c.failOnError(err)
 	}
+	return byteCount
 }
 
 func (r *frameReader) handleFrames(data []byte) error {

@@ -12,7 +12,9 @@ import (
 
 const (
 	// readBufferSize also bounds what one connection may receive in a pass, so that a list delays no other response.
-	readBufferSize = 128 << 10
+	readBufferSize = 256 << 10
+	// After a read of minTransferSize more is probably on its way, so the worker does not sleep.
+	minTransferSize = 60 << 10
 	// A worker that served over busySocketCount sockets in the last activityInterval sleeps for BusySleep between
 	// passes, and traffic does not wake it. A wake-up costs more than a request. Other workers react at once.
 	busySocketCount  = 100
@@ -76,8 +78,9 @@ func (w *worker) run() {
 			oldestArrival = time.Now()
 			lastPoll = oldestArrival
 		}
+		hasTransfer := false
 		for _, descriptor := range ready {
-			w.connections[descriptor].receiveFrames(w.readBuffer)
+			hasTransfer = w.connections[descriptor].receiveFrames(w.readBuffer) >= minTransferSize || hasTransfer
 		}
 		w.mutex.Lock()
 		w.batch, w.scheduled, isStopped = w.scheduled, w.batch[:0], w.isStopped
@@ -92,7 +95,7 @@ func (w *worker) run() {
 		if servedCount += count; now.Sub(intervalStart) > activityInterval {
 			isBusy, intervalStart, servedCount = servedCount > busySocketCount, now, 0
 		}
-		if isBusy && now.Sub(lastPoll) < BusySleep {
+		if isBusy && !hasTransfer && now.Sub(lastPoll) < BusySleep {
 			w.poller.SuspendWakeups()
 			SleepPrecisely(BusySleep)
 		}
