@@ -123,9 +123,11 @@ func FuzzBuiltInObject(f *testing.F) {
 
 func FuzzCustomResource(f *testing.F) {
 	for _, color := range []string{`"red"`, `"\u0072ed"`, `-10`, `1e1`, `true`, `null`, `"a","color":"b"`} {
-		f.Add([]byte(`{"apiVersion":"example.com/v1","kind":"W","metadata":{"labels":{"a":"","app":"x"},"name":"n"},"spec":{"b":["}"],"color":` + color + `}}`))
+		f.Add(`"a":"","app":"x"`, `"name":"n"`, `"b":["}"],"color":`+color, `"b":0`)
 	}
-	f.Fuzz(func(t *testing.T, stored []byte) {
+	// Nearly all mutations of a whole object are invalid JSON.
+	f.Fuzz(func(t *testing.T, labels, otherMetadata, spec, otherMembers string) {
+		stored := fmt.Appendf(nil, `{"apiVersion":"example.com/v1","kind":"W","metadata":{"labels":{%s},%s},"spec":{%s},%s}`, labels, otherMetadata, spec, otherMembers)
 		var object unstructured.Unstructured
 		if object.UnmarshalJSON(stored) != nil {
 			return
