@@ -104,7 +104,10 @@ func (h *hintBenchmark) putPod(index int) error {
 func (h *hintBenchmark) loadPods() string {
 	const writerCount = 2000
 	runParallel(writerCount, func(writer int) {
-		for index := writer; index < h.podCount && assert.NoError(h, h.putPod(index)); index += writerCount {
+		for index := writer; index < h.podCount; index += writerCount {
+			if !assert.NoError(h, h.putPod(index)) {
+				return
+			}
 		}
 	})
 	return ""

@@ -80,7 +80,7 @@ var bothSides = []int{0, 1}
 // hintFilter is the state of a watcher with a hint.
 type hintFilter struct {
 	// keys has an element for each requirement.
-	keys []attributeKey
+	keys       []attributeKey
 	membership indexMembership
 }
 
