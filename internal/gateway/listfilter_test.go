@@ -101,6 +101,13 @@ func TestManyFilteredListsFinishUnderMemoryShortage(t *testing.T) {
 	s.requireIdle()
 }
 
+func TestFilteredPageNoticesADeletionOnALaterShard(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, make([]byte, 100))
+	s.deletingShard = 4
+	call := s.runList(ListRequest{Span: podsSpan, Revision: syntheticRevision, NeedsWholeDeletions: true, Limit: 10, Hint: newIntervalHint(1)})
+	require.ErrorIs(t, call.err, ErrHiddenRevision)
+}
+
 func TestHintIsIgnoredBeforeFormatVersion6(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, make([]byte, 100))
 	s.InitialVersion = codec.Version5

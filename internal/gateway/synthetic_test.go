@@ -58,6 +58,9 @@ type syntheticStore struct {
 	// skippedCount sums the SkipCount of all scans.
 	skippedCount int64
 
+	// deletingShard refuses each scan as inside a range deletion.
+	deletingShard domain.ShardID
+
 	scanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
 	peakUnreservedCount int
@@ -120,6 +123,9 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	if route.Shard == s.deadShard || route.Shard >= firstDeadShard {
 		task.Sleep(20 * time.Second)
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
+	}
+	if route.Shard == s.deletingShard {
+		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}}, route.Span
 	}
 	if request.Hint != nil {
 		return s.scanMatches(task, request, route.Span), route.Span
