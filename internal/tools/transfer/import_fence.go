@@ -110,9 +110,10 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	if i.fence == fenceActive {
 		return nil
 	}
-	if isReplaced, err := i.isReplaced(ctx); err != nil {
-		return err
-	} else if isReplaced {
+	// This only spares etcd a short fence: releaseSource checks again.
+	checkContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if i.isReplaced(checkContext) {
 		return ingest.ErrReplaced
 	}
 	i.fence = fenceRequested
@@ -124,10 +125,9 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	return nil
 }
 
-// isReplaced reports whether a later ingest.Begin has succeeded.
-func (i *importer) isReplaced(ctx context.Context) (bool, error) {
-	err := i.refreshTargetState(ctx)
-	return i.targetState.IngestID > i.ingest.ID, err
+// isReplaced reports whether a later ingest.Begin is known to have succeeded.
+func (i *importer) isReplaced(ctx context.Context) bool {
+	return i.refreshTargetState(ctx) == nil && i.targetState.IngestID > i.ingest.ID
 }
 
 // verifyFence fails unless the source is still fenced at i.revision. Maintenance scripts often disarm all alarms.
@@ -152,7 +152,7 @@ func (i *importer) verifyFence(ctx context.Context) error {
 func (i *importer) releaseSource(ctx context.Context) string {
 	if i.fence == fencePermanent {
 		// An abort may have preceded the activation, and so cannot have removed the fence.
-		if isReplaced, _ := i.isReplaced(ctx); !isReplaced {
+		if !i.isReplaced(ctx) {
 			return "etcd stays read-only, because the cluster may have opened or may still open. `kshard import --abort` with the same flags prevents that, and makes etcd writable"
 		}
 	}
