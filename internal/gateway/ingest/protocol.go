@@ -83,6 +83,8 @@ const (
 	ReportBackup
 	// AdvanceStandby merges Standby into that of the catalog, and returns the result.
 	AdvanceStandby
+	// FindSplit returns as NextKey the key of Span that follows KeyCount others at Revision, or else the end of the first shard's part.
+	FindSplit
 )
 
 // ImportWithoutHistory is the negative HistoryFloor of an import. A restore sends -1, as do the imports of release 0.4 and earlier.
@@ -90,12 +92,12 @@ const ImportWithoutHistory domain.Revision = -2
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
 func (o Operation) hasClusterID() bool {
-	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable, CheckLeader, ReadRevision, ReadChanges, ReportBackup}, o)
+	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable, CheckLeader, ReadRevision, ReadChanges, ReportBackup, FindSplit}, o)
 }
 
 // isAllowedForReaders reports whether a backup needs the operation. None of those changes a key.
 func (o Operation) isAllowedForReaders() bool {
-	return slices.Contains([]Operation{Describe, ReadPage, FindReadable, CheckLeader, ReadClock, ReadRevision, ReadChanges, ReportBackup}, o)
+	return slices.Contains([]Operation{Describe, ReadPage, FindReadable, CheckLeader, ReadClock, ReadRevision, ReadChanges, ReportBackup, FindSplit}, o)
 }
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each
@@ -113,7 +115,7 @@ type Request struct {
 	// AcceptsNegativeTTLs makes ReadPage report how long a version has been overdue, as ReadChanges always does.
 	AcceptsNegativeTTLs bool
 	After               domain.Revision
-	MaxBytes            int64
+	MaxBytes, KeyCount  int64
 	CatalogVersion      uint64
 	Backup              *cluster.ContinuousBackup
 	Standby             *cluster.Standby
@@ -137,10 +139,11 @@ func (m *Request) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version4, m.AcceptsChecksums) {
 		c.CodeBool(&m.AcceptsChecksums)
 	}
-	if c.RequireVersion(codec.Version6, m.AcceptsNegativeTTLs || m.After != 0 || m.MaxBytes != 0 || m.CatalogVersion != 0 || m.Backup != nil || m.Standby != nil) {
+	if c.RequireVersion(codec.Version6, m.AcceptsNegativeTTLs || m.After != 0 || m.MaxBytes != 0 || m.KeyCount != 0 || m.CatalogVersion != 0 || m.Backup != nil || m.Standby != nil) {
 		c.CodeBool(&m.AcceptsNegativeTTLs)
 		codec.CodeInt(c, &m.After)
 		codec.CodeInt(c, &m.MaxBytes)
+		codec.CodeInt(c, &m.KeyCount)
 		codec.CodeInt(c, &m.CatalogVersion)
 		c.CodeJSON(&m.Backup)
 		c.CodeJSON(&m.Standby)

@@ -78,6 +78,8 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	switch request.Operation {
 	case ReadRevision:
 		reply = s.readRevision(task, request)
+	case FindSplit:
+		return s.findSplit(task, request)
 	case ReadChanges:
 		return s.readChanges(task, request)
 	case ReportBackup:
@@ -158,6 +160,18 @@ func (s Server) findReadableRevision(task *eventloop.Task, request *Request) (do
 			return revision, err
 		}
 	}
+}
+
+// findSplit ignores a refusal of the shard, since any split is correct, and readPage explains the refusal.
+func (s Server) findSplit(task *eventloop.Task, request *Request) (Reply, error) {
+	if request.Span.IsEmpty() || request.Revision <= 0 || request.KeyCount <= 0 {
+		return Reply{}, fmt.Errorf("span %v is empty, or revision %d or key count %d is not positive", request.Span, request.Revision, request.KeyCount)
+	}
+	reply, span := s.Shards.Scan(task, wire.ScanRequest{Span: request.Span, Revision: request.Revision, SkipCount: request.KeyCount, Limit: 1, KeysOnly: true, IsPinned: true})
+	if len(reply.KeyValues) > 0 {
+		return Reply{NextKey: reply.KeyValues[0].Key}, nil
+	}
+	return newPage(nil, false, span, request.Span), nil
 }
 
 // readPage reads from one shard through the gateway's scan admission.

@@ -141,18 +141,15 @@ func (f *File) RereadPage(position Position) ([]domain.KeyValue, error) {
 	return page, nil
 }
 
-// InterleavePages yields the pages of a finished ReadPages again, in turn from sectionCount sections of the file.
-func (f *File) InterleavePages(sectionCount int) Pages {
-	return func(yield func([]domain.KeyValue, error) bool) {
-		sectionLength := (len(f.positions) + sectionCount - 1) / sectionCount
-		for first := range sectionLength {
-			for index := first; index < len(f.positions); index += sectionLength {
-				if page, err := f.RereadPage(f.positions[index]); !yield(page, err) || err != nil {
-					return
-				}
-			}
+// InterleavePositions returns the pages of a finished ReadPages, in turn from sectionCount sections of the file.
+func (f *File) InterleavePositions(sectionCount int) (positions []Position) {
+	sectionLength := (len(f.positions) + sectionCount - 1) / sectionCount
+	for first := range sectionLength {
+		for index := first; index < len(f.positions); index += sectionLength {
+			positions = append(positions, f.positions[index])
 		}
 	}
+	return positions
 }
 
 // WriteVerified writes source to output. It decodes the same bytes concurrently, so it succeeds only if a restore accepts them.

@@ -44,12 +44,22 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "abcdefghijk", keys)
 	}
-	keys, err := collectKeys(file.InterleavePages(8))
+	keys, err := collectKeys(interleavePages(file))
 	require.NoError(t, err)
 	require.Equal(t, "acegikbdfhj", keys)
 
 	content.Bytes()[content.Len()/2] ^= 1
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	_, err = collectKeys(file.InterleavePages(8))
+	_, err = collectKeys(interleavePages(file))
 	require.ErrorIs(t, err, ErrDamaged, "a change after the first pass")
+}
+
+func interleavePages(file *File) Pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for _, position := range file.InterleavePositions(8) {
+			if !yield(file.RereadPage(position)) {
+				return
+			}
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // maxCompressionCount bounds the blocks that are compressed in parallel.
-const maxCompressionCount = 4
+const maxCompressionCount = 8
 
 // Writer streams a backup. It is not safe for concurrent use.
 type Writer struct {

@@ -121,7 +121,7 @@ func (f *follower) followSegments(ctx context.Context, r *replayer) error {
 	} else if errors.Is(err, archive.ErrGap) {
 		f.ingestID = r.ingest.ID // The next base ends it.
 	}
-	for progressTime, discardTime := time.Now(), time.Now(); err == nil; {
+	for progressTime, discardTime := time.Now(), (time.Time{}); err == nil; {
 		previous := r.position.Sequence
 		if time.Since(progressTime) < listInterval {
 			err = r.replayUntilAbsent(ctx)

@@ -91,15 +91,6 @@ func (c *Cluster) findStateTime(ctx context.Context, options BackupOptions) (tim
 	return time.Now().Add(-age), err
 }
 
-// ReadSnapshot returns the objects of manifest, with the TTLs that they had at stateTime.
-func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time) pages {
-	request := newPageRequest(manifest)
-	request.AcceptsNegativeTTLs = c.state.GetFormatVersion() >= codec.Version6
-	return observePages(c.readObjectsOutside(ctx, request, manifest.MissingSpans), func(page []domain.KeyValue) {
-		domain.ShiftDeadlines(page, time.Since(stateTime))
-	})
-}
-
 // findReadableRevision returns a revision before the range deletions that hide keys of manifest, except its MissingSpans.
 func (c *Cluster) findReadableRevision(ctx context.Context, manifest backup.Manifest) (domain.Revision, error) {
 	revision := manifest.Revision

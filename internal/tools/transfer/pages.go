@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,36 +40,61 @@ type Result struct {
 	Revision domain.Revision
 }
 
+// pageOpener starts a sequence, which ends early once its context does.
+type pageOpener = func(context.Context) pages
+
 // prefetchPages runs a sequence in its own goroutine, slightly ahead of the consumer.
-func prefetchPages(ctx context.Context, open func(context.Context) pages) pages {
+func prefetchPages(ctx context.Context, open pageOpener) pages {
+	return prefetchSections(ctx, 1, func(_ context.Context, yield func(pageOpener) bool) { yield(open) })
+}
+
+// prefetchSections concatenates the sequences that listSections yields.
+// Up to concurrency of them run at once, each at most two pages ahead of the consumer.
+func prefetchSections(ctx context.Context, concurrency int, listSections func(context.Context, func(pageOpener) bool)) pages {
 	type element struct {
 		page []domain.KeyValue
 		err  error
 	}
 	return func(yield func([]domain.KeyValue, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		elements, stopped := make(chan element, 1), make(chan struct{})
-		go func() {
-			defer close(elements)
-			for page, err := range open(ctx) {
-				select {
-				case elements <- element{page, err}:
-				case <-stopped:
+		started, stopped := make(chan chan element, concurrency-1), make(chan struct{})
+		var producers sync.WaitGroup
+		defer producers.Wait()
+		defer close(stopped)
+		defer cancel()
+		producers.Go(func() {
+			defer close(started)
+			for open := range func(yield func(pageOpener) bool) { listSections(ctx, yield) } {
+				elements := make(chan element, 1)
+				if !sendUnlessStopped(started, elements, stopped) {
+					return
+				}
+				producers.Go(func() {
+					defer close(elements)
+					for page, err := range open(ctx) {
+						if !sendUnlessStopped(elements, element{page, err}, stopped) {
+							return
+						}
+					}
+				})
+			}
+		})
+		for elements := range started {
+			for next := range elements {
+				if !yield(next.page, next.err) || next.err != nil {
 					return
 				}
 			}
-		}()
-		defer func() {
-			cancel()
-			close(stopped)
-			for range elements { // until the goroutine has ended
-			}
-		}()
-		for next := range elements {
-			if !yield(next.page, next.err) {
-				return
-			}
 		}
+	}
+}
+
+func sendUnlessStopped[T any](channel chan<- T, value T, stopped <-chan struct{}) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-stopped:
+		return false
 	}
 }
 

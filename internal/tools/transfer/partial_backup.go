@@ -84,16 +84,3 @@ func ReportMissingSpans(reporter Reporter, manifest backup.Manifest) {
 		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable or had been replaced", span)
 	}
 }
-
-// readObjectsOutside is readObjects for all keys that are in none of skipped.
-func (c *Cluster) readObjectsOutside(ctx context.Context, request ingest.Request, skipped []keyspace.Span) pages {
-	return func(yield func([]domain.KeyValue, error) bool) {
-		for _, request.Span = range keyspace.SubtractSpans([]keyspace.Span{{}}, skipped) {
-			for page, err := range c.readObjects(ctx, request) {
-				if !yield(page, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}

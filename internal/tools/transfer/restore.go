@@ -44,8 +44,7 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 		return loaded, err
 	}
 	loaded.Ingest = begun
-	// In key order, all concurrent calls would wait for one shard.
-	if loaded.Totals, err = begun.storeSnapshot(ctx, file.InterleavePages(maxCallCount), reporter); err == nil {
+	if loaded.Totals, err = begun.storeSnapshot(ctx, interleavePages(ctx, file), reporter); err == nil {
 		err = loaded.clock.WaitForFloor(ctx)
 	}
 	if err == nil {
@@ -53,6 +52,18 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 		err = c.verifyStoredVersions(ctx, begun.ID, loaded.clock.floor, &expected)
 	}
 	return loaded, explainInterruption(err)
+}
+
+// interleavePages decodes the pages of a checked file in parallel. In key order, all concurrent calls would wait for one shard.
+func interleavePages(ctx context.Context, file *backup.File) pages {
+	return prefetchSections(ctx, maxCallCount/2, func(_ context.Context, yield func(pageOpener) bool) {
+		for _, position := range file.InterleavePositions(maxCallCount) {
+			read := func(yield func([]domain.KeyValue, error) bool) { yield(file.RereadPage(position)) }
+			if !yield(func(context.Context) pages { return read }) {
+				return
+			}
+		}
+	})
 }
 
 // verifyStoredVersions compares the keys and revisions of the ingest id, which are all below floor, with expected.
