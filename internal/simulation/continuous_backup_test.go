@@ -49,7 +49,7 @@ func (w *lossyWorkload) readAllChanges(task *eventloop.Task, span keyspace.Span,
 	return all
 }
 
-// Clients write, keys move and nodes crash between and during the reads.
+// Clients write and nodes crash between the reads, and keys move during them. The small pages would not keep up with the writes.
 func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 	runBackupSeeds(t, func(w *lossyWorkload, task *eventloop.Task) {
 		w.waitUntil(task, "a longer retention", func() bool {
@@ -60,10 +60,11 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 		after := w.readRevision(task)
 		changes := w.readObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: after}, allSpans)
 		for range 4 {
-			w.isMoving = true
+			w.isMoving, w.isPaused = true, false
 			task.Sleep(time.Second)
 			w.crashAtRandomSteps(task, w.machines)
 			through := w.readRevision(task)
+			w.isPaused = true
 			w.crashAtRandomSteps(task, w.machines)
 			for _, change := range append(changes, w.readAllChanges(task, keyspace.Span{}, after, through).KeyValues...) {
 				if previous := state[change.Key]; change.IsLive() && change.ModRevision > after && change.Version != previous.Version+1 {
@@ -76,6 +77,7 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 			w.checkObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: through}, allSpans, expected)
 			after, changes = through, nil
 		}
+		w.isPaused = false
 	})
 }
 
