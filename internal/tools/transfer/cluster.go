@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// maxCallCount is the number of concurrent calls to a cluster.
-	maxCallCount = 8
+	// maxCallCount is the number of concurrent calls to a cluster. A copy into a cluster has two for each shard, up to maxCopyCallCount.
+	maxCallCount, maxCopyCallCount = 8, 32
 	// outageTimeout is the least time for which a call is retried once the work has started.
 	outageTimeout = 2 * time.Minute
 )
@@ -54,7 +54,7 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 	etcdClient, connection := clientv3.NewCtxClient(ctx), gateways.GetEtcdConnection()
 	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
 	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
-	c := &Cluster{Checklist: &Checklist{}, gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
+	c := &Cluster{Checklist: &Checklist{}, gateways: gateways, timeout: timeout, client: &Etcd{client: etcdClient}}
 	var reply ingest.Reply
 	connectContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -69,6 +69,7 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 		return nil, err
 	}
 	c.state, c.revision, c.revisionTime, c.timeout = reply.State, reply.Revision, time.Now(), max(timeout, outageTimeout)
+	c.callSlots = make(chan struct{}, min(max(2*(len(c.state.Shards)-1), maxCallCount), maxCopyCallCount))
 	return c, nil
 }
 

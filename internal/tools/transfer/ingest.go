@@ -32,7 +32,7 @@ func (c *Cluster) beginIngest(ctx context.Context) (Ingest, error) {
 
 // storeSnapshot stores pages concurrently, which is safe because each key occurs once.
 func (i Ingest) storeSnapshot(ctx context.Context, source pages, reporter Reporter) (Totals, error) {
-	return visitPages(ctx, source, maxCallCount, reporter, "copying", i.storeVersions)
+	return visitPages(ctx, source, cap(i.Cluster.callSlots), reporter, "copying", i.storeVersions)
 }
 
 func (i Ingest) storeVersions(ctx context.Context, versions []domain.KeyValue) error {

@@ -44,7 +44,7 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 		return loaded, err
 	}
 	loaded.Ingest = begun
-	if loaded.Totals, err = begun.storeSnapshot(ctx, interleavePages(ctx, file), reporter); err == nil {
+	if loaded.Totals, err = begun.storeSnapshot(ctx, interleavePages(ctx, file, cap(c.callSlots)), reporter); err == nil {
 		err = loaded.clock.WaitForFloor(ctx)
 	}
 	if err == nil {
@@ -55,9 +55,9 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 }
 
 // interleavePages decodes the pages of a checked file in parallel. In key order, all concurrent calls would wait for one shard.
-func interleavePages(ctx context.Context, file *backup.File) pages {
+func interleavePages(ctx context.Context, file *backup.File, sectionCount int) pages {
 	return prefetchSections(ctx, maxCallCount/2, func(_ context.Context, yield func(pageOpener) bool) {
-		for _, position := range file.InterleavePositions(maxCallCount) {
+		for _, position := range file.InterleavePositions(sectionCount) {
 			read := func(yield func([]domain.KeyValue, error) bool) { yield(file.RereadPage(position)) }
 			if !yield(func(context.Context) pages { return read }) {
 				return
