@@ -3,7 +3,6 @@ package apitier
 import (
 	"flag"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,7 +40,6 @@ type system struct {
 	controlPlane *kube.ControlPlane
 	servers      []*kube.APIServer
 	storePIDs    []int
-	connections  []*http.Transport
 }
 
 func isSelected(measure string) bool {

@@ -116,9 +116,10 @@ func (s *system) measureAuthorizer() {
 	for index := range *podCount {
 		namespacesByNode[getNodeIndex(index)] = getPodNamespace(index)
 	}
-	defer s.closeConnections()
+	balancer := newBalancer(s.servers)
+	defer balancer.closeConnections()
 	var samples latencies
-	clients, startTime := s.newNodeClients(newBalancer(s.servers)), time.Now()
+	clients, startTime := s.newNodeClients(balancer), time.Now()
 	serverSeconds, storeSeconds := s.measureCPU(func() {
 		runConcurrently(s.b, *nodeCount, 8**serverCount, func(index int) error {
 			requestTime, configMaps := time.Now(), clients[index].ConfigMaps(namespacesByNode[index])

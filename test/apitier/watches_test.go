@@ -34,6 +34,8 @@ const nodesPerConnection = 4
 type balancer struct {
 	servers    []*kube.APIServer
 	restarting atomic.Pointer[kube.APIServer]
+	// connections has each net.Conn as a key.
+	connections sync.Map
 }
 
 func newBalancer(servers []*kube.APIServer) *balancer { return &balancer{servers: servers} }
@@ -41,8 +43,18 @@ func newBalancer(servers []*kube.APIServer) *balancer { return &balancer{servers
 func (l *balancer) dialServer(ctx context.Context, network, _ string) (net.Conn, error) {
 	for {
 		if server := l.servers[rand.N(len(l.servers))]; server != l.restarting.Load() {
-			return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(server.Config.Host, "https://"))
+			connection, err := new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(server.Config.Host, "https://"))
+			if err == nil {
+				l.connections.Store(connection, nil)
+			}
+			return connection, err
 		}
+	}
+}
+
+func (l *balancer) closeConnections() {
+	for connection := range l.connections.Range {
+		_ = connection.(net.Conn).Close() // Fails if it is closed already.
 	}
 }
 
@@ -55,7 +67,6 @@ func (s *system) newNodeClients(balancer *balancer) []*typedcorev1.CoreV1Client 
 	for index := range clients {
 		if index%nodesPerConnection == 0 {
 			connection = &http.Transport{DialContext: balancer.dialServer, TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
-			s.connections = append(s.connections, connection)
 		}
 		token := s.controlPlane.GetNodeToken(formatNodeName(index))
 		clients[index], err = typedcorev1.NewForConfigAndClient(config, &http.Client{Transport: transport.NewBearerAuthRoundTripper(token, connection)})
@@ -172,10 +183,10 @@ func (s *system) measureWatches() {
 	require.NoError(s.b, err)
 	ctx, cancel := context.WithCancel(s.b.Context())
 	var group sync.WaitGroup
-	defer s.closeConnections()
+	balancer := newBalancer(s.servers)
+	defer balancer.closeConnections()
 	defer group.Wait()
 	defer cancel()
-	balancer := newBalancer(s.servers)
 	for index, client := range s.newNodeClients(balancer) {
 		for int64(index)-w.openCount.Load() > 500 && !s.b.Failed() {
 			time.Sleep(time.Millisecond)
@@ -217,10 +228,4 @@ func (w *nodeWatches) measureRestarts(measure string, balancer *balancer, server
 	eventSummary, _ := w.eventDelays.takeSummary()
 	resumeSummary, _ := w.resumeDelays.takeSummary()
 	w.printResult(measure, "%.0f s, %d expired, events %s, resumes %s", seconds-duration.Seconds(), w.expiredCount.Load(), eventSummary, resumeSummary)
-}
-
-func (s *system) closeConnections() {
-	for _, connection := range s.connections {
-		connection.CloseIdleConnections()
-	}
 }
