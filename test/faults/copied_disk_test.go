@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"regexp"
 	"testing"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -32,7 +31,7 @@ func runWithCombinedRoles(t *testing.T, name string, body func(a *accident)) {
 func acceptCopiedDisks(nodes ...*node) {
 	for _, n := range nodes {
 		n.waitForLog(copiedDiskMessage, 1)
-		n.command = append(n.command, regexp.MustCompile(`--accept-copied-disk=\w+`).FindString(n.process.ReadLog(n.t)))
+		n.command = append(n.command, acceptFlagPattern.FindString(n.process.ReadLog(n.t)))
 	}
 	killNodes(nodes...)
 	startNodes(nodes...)
