@@ -34,8 +34,9 @@ type allocation struct {
 	minBound              domain.Revision
 	readTypes             []ShardType
 
-	startTime   time.Duration
-	resendDelay time.Duration
+	startTime time.Duration
+	// maxResendDelay, if it is higher, replaces the constant of that name.
+	resendDelay, maxResendDelay time.Duration
 	// timer ends the hedge delay or else resends the requests.
 	timer *eventloop.Timer
 }

@@ -60,6 +60,8 @@ type Client struct {
 	// relayOffset selects this client's relay among the members, if usesRelays is set.
 	usesRelays  bool
 	relayOffset int
+	// minRetryInterval is cluster.GetMinRetryInterval. Every idle node calls Advance, also while the members do not serve.
+	minRetryInterval time.Duration
 
 	// waiters, claims and writtenKeys are those of the calls for the next allocation.
 	waiters     []waiter
@@ -104,6 +106,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
 		c.usesRelays, c.recoveryRevision = c.needsRelays(state), state.GetLastRecoveryRevision()
+		c.minRetryInterval = cluster.GetMinRetryInterval(len(state.Nodes))
 		if !state.Sequencer.HasBounds {
 			c.undeclaredEpoch = state.Sequencer.Epoch
 		}
@@ -151,7 +154,7 @@ func (c *Client) AllocateAsLeader(claim Claim, writtenKeys []KeyHash, count int,
 // Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
 // to reach floor, without delaying Allocate.
 func (c *Client) Advance(floor domain.Revision, done func()) {
-	c.startAllocation(&allocation{floor: floor, waiters: []waiter{{done: func(Range) { done() }}}})
+	c.startAllocation(&allocation{floor: floor, maxResendDelay: c.minRetryInterval, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
 // GetKnownRevision returns the highest result so far, or zero.
@@ -233,7 +236,7 @@ func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(a.resendDelay, func() {
-		a.resendDelay = min(2*a.resendDelay, maxResendDelay)
+		a.resendDelay = min(2*a.resendDelay, max(maxResendDelay, a.maxResendDelay))
 		c.sendRequests(a, allMembers)
 	})
 }

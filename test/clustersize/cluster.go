@@ -84,6 +84,10 @@ func (c *localCluster) newCommand(ctx context.Context, program string, arguments
 
 // startNodes gives each process the threads and the memory of a small machine.
 func (c *localCluster) startNodes(ctx context.Context, nodes []*node) error {
+	nicePath, err := exec.LookPath("nice")
+	if err != nil {
+		return err
+	}
 	for _, n := range nodes {
 		threadCount, memoryLimit := "2", "256MiB"
 		if n.role == cluster.RoleCoordinator {
@@ -95,6 +99,9 @@ func (c *localCluster) startNodes(ctx context.Context, nodes []*node) error {
 		}
 		command := c.newCommand(ctx, "kshard", "node", "--cluster-file", c.getClusterFile(), "--id", strconv.Itoa(n.id),
 			"--data-dir", filepath.Join(c.directory, strconv.Itoa(n.id)), "--memory-limit", memoryLimit, "--log-format", "json", "--enable-pprof")
+		if n.role != cluster.RoleCoordinator { // A coordinator must not wait for a processor behind hundreds of other processes.
+			command.Path, command.Args = nicePath, append([]string{"nice"}, command.Args...)
+		}
 		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS="+threadCount), log
 		if err := errors.Join(command.Start(), log.Close()); err != nil {
 			return fmt.Errorf("start node %d: %w", n.id, err)
@@ -135,6 +142,7 @@ func (c *localCluster) waitUntil(ctx context.Context, check func(context.Context
 
 // waitUntilReady returns once each of nodes has answered /readyz, and the status reports no problem.
 func (c *localCluster) waitUntilReady(ctx context.Context, nodes []*node) error {
+	var statusError error
 	return c.waitUntil(ctx, func(ctx context.Context) error {
 		for ; len(nodes) > 0; nodes = nodes[1:] {
 			if err := checkReadiness(ctx, nodes[0]); err != nil {
@@ -145,7 +153,10 @@ func (c *localCluster) waitUntilReady(ctx context.Context, nodes []*node) error 
 		if err == nil && (!status.IsReady || len(status.Problems) > 0) {
 			err = fmt.Errorf("the status has is_ready=%t and %d problems: %.300s", status.IsReady, len(status.Problems), fmt.Sprint(status.Problems))
 		}
-		return err
+		if ctx.Err() == nil || statusError == nil { // The timeout itself explains nothing.
+			statusError = err
+		}
+		return statusError
 	})
 }
 

@@ -96,7 +96,7 @@ func (c *localCluster) formCluster(ctx context.Context) error {
 	}
 	startDuration := time.Since(startTime)
 	if err := c.waitUntilReady(ctx, c.nodes); err != nil {
-		return err
+		return errors.Join(fmt.Errorf("%.1f s to start the nodes, then %w", startDuration.Seconds(), err), c.printUsage(ctx, "unformed", time.Second))
 	}
 	fmt.Printf("%d nodes formed in %.1f s, of which %.1f s to start them\n", len(c.nodes), time.Since(startTime).Seconds(), startDuration.Seconds())
 	keys, err := c.runProgram(ctx, "kshard-bench", "partition", "--parts", strconv.Itoa(c.options.shardCount), "--objects", strconv.Itoa(c.options.objectCount))

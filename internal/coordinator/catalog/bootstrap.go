@@ -171,7 +171,7 @@ func (b *bootstrapper) probeNodes(task *eventloop.Task, nodes []domain.NodeID) [
 	}
 	task.Wait(func(resolve func()) {
 		for index, node := range nodes {
-			b.loop.Call(node, &probeRequest{}, probeTimeout, func(message wire.Message, _ error) {
+			b.loop.Call(node, &probeRequest{}, max(probeTimeout, 2*cluster.GetMinRetryInterval(len(nodes))), func(message wire.Message, _ error) {
 				if reply, ok := message.(*probeReply); ok {
 					replies[index] = reply
 					b.deleteReport(node)

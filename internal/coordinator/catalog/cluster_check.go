@@ -67,7 +67,7 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 				loop.JoinCluster(k.findClusterWithQuorum(task))
 				delay = min(delay, maxRetryDelay)
 			}
-			task.Sleep(delay)
+			task.Sleep(max(delay, cluster.GetMinRetryInterval(len(options.OtherNodes))))
 		}
 		loop.OnPeerCluster = k.haltIfReplaced
 	})
@@ -137,7 +137,12 @@ func (k *clusterCheck) findClusterWithQuorum(task *eventloop.Task) uint64 {
 	// The random order reaches every source in time, also if all references have left the cluster.
 	sources := slices.Concat(k.coordinators, k.otherNodes)
 	k.loop.Random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	source := slices.MaxFunc(sources, func(a, b domain.NodeID) int { return cmp.Compare(countReferences(a), countReferences(b)) })
+	source := slices.MaxFunc(sources, func(a, b domain.NodeID) int {
+		if k.clusterIDs[a] == k.clusterIDs[b] {
+			return 0
+		}
+		return cmp.Compare(countReferences(a), countReferences(b))
+	})
 	if countReferences(source) == 0 {
 		k.probeNodes(task, []domain.NodeID{source})
 	}

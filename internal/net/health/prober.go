@@ -45,8 +45,9 @@ type link struct {
 	node domain.NodeID
 	// maxAge is zero except for coordinators and Raft peers. No request fails while the link to one of them is cut, but
 	// the next stop of a node may leave no connected majority, so the status must name the link beforehand.
-	maxAge  time.Duration
-	pingAge time.Duration
+	maxAge time.Duration
+	// minPingAge is zero except from a storage node to a coordinator, which gets the pings of all nodes when it is slow.
+	pingAge, minPingAge time.Duration
 	// isSurveyed is true while a ping of the survey is unanswered, and not yet slow.
 	isSurveyed bool
 	// roundTrip is that of the selected path at the previous tick.
@@ -159,7 +160,7 @@ func (l *link) isPingDue(path *eventloop.Path) bool {
 	isSuspect := path.IsRising() || isLate(path) || path.RoundTrip >= slow.maxHealthyLatency
 	// A penalty grows only with the failures that are noticed, so a relayed link is measured most often.
 	isStale := (l.maxAge != 0 && path.Age >= l.maxAge) || (path.Silence > 0 && path.Age >= maxAge+path.RoundTrip) || (l.IsRelayed && path.Age >= maxAge/4)
-	return (isSuspect || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
+	return (isSuspect || isStale) && l.pingAge >= min(max(path.GetLatency()/pingIntervalDivisor, l.minPingAge), maxPingInterval)
 }
 
 func (p *Prober) probesAllNodes() bool { return p.needsShards || p.isCoordinator }
@@ -193,11 +194,13 @@ func (p *Prober) updateLinks() {
 				// No ping has followed the last failure, so the time since then says nothing about the peer.
 				l.Direct.Silence = min(l.Direct.Silence, tickInterval)
 			}
-			l.IsProbed, l.maxAge, p.links = true, 0, append(p.links, l)
+			l.IsProbed, l.maxAge, l.minPingAge, p.links = true, 0, 0, append(p.links, l)
 			if slices.Contains(raftPeers, node) {
 				l.maxAge = maxAge / 2
 			} else if slices.Contains(coordinators, node) {
-				l.maxAge = maxAge
+				if l.maxAge = maxAge; !p.probesAllNodes() {
+					l.minPingAge = cluster.GetMinRetryInterval(len(p.state.Nodes))
+				}
 			}
 			delete(previous, node)
 		}
