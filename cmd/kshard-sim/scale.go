@@ -7,7 +7,9 @@ import (
 	"maps"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strconv"
@@ -23,6 +25,11 @@ import (
 
 // maxStepArgument keeps each argument within the range of a duration and of an integer.
 const maxStepArgument = 1e9
+
+const (
+	collectionCheckInterval = 10 * time.Millisecond
+	minGarbageBytes         = 64 << 20
+)
 
 // scaleRun is the state that the steps of `kshard-sim scale` share.
 type scaleRun struct {
@@ -165,19 +172,27 @@ func runScaleSteps(output io.Writer, options scale.Options, profilePath string, 
 		}
 		steps = append(steps, parsed)
 	}
-	// A large cluster keeps gigabytes.
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	simulated, err := scale.Start(options)
 	if err != nil {
 		return err
 	}
 	defer simulated.Close()
+	simulated.RunEvery(collectionCheckInterval, collectGarbageIfDue)
 	for _, next := range steps {
 		if err := next.execute(scaleRun{simulated, output}, profilePath); err != nil {
 			return fmt.Errorf("step %q: %w", next.text, err)
 		}
 	}
 	return nil
+}
+
+// collectGarbageIfDue replaces the concurrent collector, whose work for all nodes would be charged to the coordinators.
+func collectGarbageIfDue() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	if metrics.Read(samples); samples[0].Value.Uint64() > 2*samples[1].Value.Uint64()+minGarbageBytes {
+		runtime.GC()
+	}
 }
 
 func (s step) execute(r scaleRun, profilePath string) (err error) {

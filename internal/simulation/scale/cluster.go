@@ -91,7 +91,7 @@ func Start(options Options) (*Cluster, error) {
 	for _, record := range c.records {
 		c.processes = append(c.processes, c.startProcess(record, vfs.NewCrashableMem(), world.BootRecord{}))
 	}
-	c.generateLoad()
+	c.RunEvery(loadInterval, c.generateLoad)
 	return c, nil
 }
 
@@ -147,6 +147,14 @@ func (c *Cluster) listGateways() []*process {
 func (c *Cluster) RunFor(duration time.Duration) error {
 	c.world.RunUntil(duration, func() bool { return c.err != nil })
 	return c.err
+}
+
+// RunEvery runs action outside any node, at each interval of simulated time.
+func (c *Cluster) RunEvery(interval time.Duration, action func()) {
+	c.world.Schedule(interval, func() {
+		action()
+		c.RunEvery(interval, action)
+	})
 }
 
 // waitUntil advances the simulated time in steps of interval until check returns nil.

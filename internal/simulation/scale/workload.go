@@ -55,7 +55,6 @@ func (c *Cluster) getNamespacePrefix(index int) string {
 }
 
 func (c *Cluster) generateLoad() {
-	c.world.Schedule(loadInterval, c.generateLoad)
 	random, rate := c.world.Random, c.readRate+c.writeRate
 	if rate == 0 {
 		return
