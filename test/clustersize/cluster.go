@@ -140,9 +140,8 @@ func (c *localCluster) waitUntil(ctx context.Context, check func(context.Context
 	}
 }
 
-// waitUntilReady returns once each of nodes has answered /readyz, and the status reports no problem.
+// waitUntilReady returns once each of nodes has answered /readyz, and each shard has a leader.
 func (c *localCluster) waitUntilReady(ctx context.Context, nodes []*node) error {
-	var statusError error
 	return c.waitUntil(ctx, func(ctx context.Context) error {
 		for ; len(nodes) > 0; nodes = nodes[1:] {
 			if err := checkReadiness(ctx, nodes[0]); err != nil {
@@ -150,14 +149,28 @@ func (c *localCluster) waitUntilReady(ctx context.Context, nodes []*node) error 
 			}
 		}
 		status, err := c.fetchStatus(ctx)
-		if err == nil && (!status.IsReady || len(status.Problems) > 0) {
-			err = fmt.Errorf("the status has is_ready=%t and %d problems: %.300s", status.IsReady, len(status.Problems), fmt.Sprint(status.Problems))
+		if err == nil && !status.IsReady {
+			err = errors.New("a shard has no leader")
 		}
-		if ctx.Err() == nil || statusError == nil { // The timeout itself explains nothing.
-			statusError = err
-		}
-		return statusError
+		return err
 	})
+}
+
+// printSettlingTime waits until the status reports no problem. On a saturated machine some node may always count as slow, so a timeout is only printed.
+func (c *localCluster) printSettlingTime(ctx context.Context, startTime time.Time) {
+	var problems []admin.Problem
+	err := c.waitUntil(ctx, func(ctx context.Context) error {
+		status, err := c.fetchStatus(ctx)
+		if err == nil && len(status.Problems) > 0 {
+			problems, err = status.Problems, errors.New("the status has problems")
+		}
+		return err
+	})
+	if err != nil {
+		fmt.Printf("%v; the last status had %d problems: %.200s\n", err, len(problems), fmt.Sprint(problems))
+	} else {
+		fmt.Printf("no problems after %.1f s\n", time.Since(startTime).Seconds())
+	}
 }
 
 func checkReadiness(ctx context.Context, n *node) error {

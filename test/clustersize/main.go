@@ -99,6 +99,7 @@ func (c *localCluster) formCluster(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("%.1f s to start the nodes, then %w", startDuration.Seconds(), err), c.printUsage(ctx, "unformed", time.Second))
 	}
 	fmt.Printf("%d nodes formed in %.1f s, of which %.1f s to start them\n", len(c.nodes), time.Since(startTime).Seconds(), startDuration.Seconds())
+	c.printSettlingTime(ctx, startTime)
 	keys, err := c.runProgram(ctx, "kshard-bench", "partition", "--parts", strconv.Itoa(c.options.shardCount), "--objects", strconv.Itoa(c.options.objectCount))
 	if err != nil {
 		return err

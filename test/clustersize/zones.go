@@ -16,7 +16,7 @@ func (c *localCluster) listZoneNodes(zone string) []*node {
 	return c.listNodes(func(n *node) bool { return n.zone == zone })
 }
 
-// startAndWait starts nodes, and returns once the cluster has no problem.
+// startAndWait starts nodes, and returns once they are ready.
 func (c *localCluster) startAndWait(ctx context.Context, nodes []*node) error {
 	if err := c.startNodes(ctx, nodes); err != nil {
 		return err
@@ -47,6 +47,7 @@ func (c *localCluster) loseZoneUnderLoad(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("the zone returned in %.1f s\n", time.Since(startTime).Seconds())
+		c.printSettlingTime(ctx, startTime)
 		return nil
 	})
 }
