@@ -60,8 +60,8 @@ type Client struct {
 	// relayOffset selects this client's relay among the members, if usesRelays is set.
 	usesRelays  bool
 	relayOffset int
-	// minRetryInterval is cluster.GetMinRetryInterval. Every idle node calls Advance, also while the members do not serve.
-	minRetryInterval time.Duration
+	// maxAdvanceDelay is the maxResendDelay of Advance, which every storage node calls also while the members do not serve.
+	maxAdvanceDelay time.Duration
 
 	// waiters, claims and writtenKeys are those of the calls for the next allocation.
 	waiters     []waiter
@@ -106,7 +106,11 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
 		c.usesRelays, c.recoveryRevision = c.needsRelays(state), state.GetLastRecoveryRevision()
-		c.minRetryInterval = cluster.GetMinRetryInterval(len(state.Nodes))
+		if self := state.FindNode(loop.ID); self == nil || !self.HasRole(cluster.RoleGateway) {
+			c.maxAdvanceDelay = min(cluster.GetMinRetryInterval(len(state.Nodes)), time.Second)
+		} else {
+			c.maxAdvanceDelay = 0 // A gateway would take its own delay for a stall.
+		}
 		if !state.Sequencer.HasBounds {
 			c.undeclaredEpoch = state.Sequencer.Epoch
 		}
@@ -154,7 +158,7 @@ func (c *Client) AllocateAsLeader(claim Claim, writtenKeys []KeyHash, count int,
 // Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
 // to reach floor, without delaying Allocate.
 func (c *Client) Advance(floor domain.Revision, done func()) {
-	c.startAllocation(&allocation{floor: floor, maxResendDelay: c.minRetryInterval, waiters: []waiter{{done: func(Range) { done() }}}})
+	c.startAllocation(&allocation{floor: floor, maxResendDelay: c.maxAdvanceDelay, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
 // GetKnownRevision returns the highest result so far, or zero.
