@@ -82,7 +82,7 @@ func openBackup(command *cobra.Command, location string, key *encryption.Key, ta
 			return file, err
 		}
 	}
-	if err == nil && target != (archive.Target{}) {
+	if err == nil && target.IsPast() {
 		file.Close()
 		return nil, fmt.Errorf("--time and --revision need a continuous backup, but LOCATION has the single backup of revision %d", file.Manifest.Revision)
 	}

@@ -75,7 +75,8 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 }
 
 func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, key *encryption.Key) (err error) {
-	r.file, err = openBackup(command, path, key, archive.Target{})
+	// The confirmation covers the state, so each repetition must get the same one, also after the recovery has caused a gap.
+	r.file, err = openBackup(command, path, key, archive.Target{IsRepeatable: true})
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -43,4 +45,40 @@ func TestSingleBackupReachesEveryKindOfLocation(t *testing.T) {
 	target.requireFailure(t, "encrypted with another key", "restore", url, createKeyFlag(t))
 	target.RequireSubcommand(t, "restore", url, keyFlag)
 	require.Equal(t, source.readState(t, 0), target.readState(t, 0))
+}
+
+func TestBucketKeepsOnlyTheRetentionAndNamesDamage(t *testing.T) {
+	t.Parallel()
+	server, source, ctx := harness.StartS3Server(t), startCluster(t, 1), harness.NewContext(t)
+	url, client := server.GetURL("pruned"), minio.Core{Client: server.Client}
+	archived := openArchive(t, url, "")
+	_, err := client.NewMultipartUpload(ctx, harness.S3Bucket, "pruned/base/interrupted", minio.PutObjectOptions{})
+	require.NoError(t, err)
+	writer := source.startSubcommand(t, "backup", url, "--continuous", "--retention=1s", "--base-interval=2s")
+	writer.WaitUntil(t, "the first segments are deleted", func() error {
+		sequences, err := archived.ListSegments(ctx, 0)
+		if err == nil && (len(sequences) == 0 || sequences[0] == 1) {
+			return fmt.Errorf("the segments are %v", sequences)
+		}
+		return err
+	})
+	writer.Stop(t)
+	require.NotContains(t, writer.ReadLog(t), "warning")
+	uploads, err := client.ListMultipartUploads(ctx, harness.S3Bucket, "pruned/base/interrupted", "", "", "", 10)
+	require.NoError(t, err)
+	require.Empty(t, uploads.Uploads)
+
+	_, intact, err := archived.FindHead(ctx)
+	require.NoError(t, err)
+	writer = source.startSubcommand(t, "backup", url, "--continuous")
+	waitForArchive(t, archived, source.putValue(t, secretKey, "after the damage"))
+	writer.Stop(t)
+	name := fmt.Sprintf("log/%016d", intact.Sequence+1)
+	require.NoError(t, client.RemoveObject(ctx, harness.S3Bucket, "pruned/"+name, minio.RemoveObjectOptions{}))
+	source.requireFailure(t, name+" is missing", "restore", url, "--verify-only")
+	source.requireFailure(t, fmt.Sprintf("pass --revision %d", intact.Through), "restore", url, "--verify-only")
+	writer = source.startSubcommand(t, "backup", url, "--continuous")
+	waitForOutput(t, writer, "are missing; taking a new base")
+	waitForOutput(t, writer, "saved a base")
+	require.Contains(t, source.RequireSubcommand(t, "restore", url, "--verify-only"), "verified 1 objects")
 }

@@ -115,3 +115,31 @@ func TestCompactorGetsAnErrorAfterARecoveryHasLostItsKey(t *testing.T) {
 	require.NoError(t, claimCompaction(0))
 	require.NoError(t, claimCompaction(7))
 }
+
+func TestShardIsRecoveredFromARunningContinuousBackup(t *testing.T) {
+	t.Parallel()
+	cluster, killMajority := startWithSeparateShard(t, podPrefix)
+	client, location := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "archive")
+	writer := startSubcommand(t, cluster.Endpoints, "backup", location, "--continuous")
+	waitForOutput(t, writer, "saved a base")
+	revision := putValue(t, client, getPodKey(0), encodeObject("pod"))
+	writer.WaitUntil(t, "the backup has the write", func() error {
+		_, err := cluster.RunSubcommand(t.Context(), "restore", location, "--verify-only", "--revision", fmt.Sprint(revision))
+		return err
+	})
+	killMajority()
+	_, arguments := planShardRecovery(t, cluster, "3", "--backup", location)
+	runUntilOperation(t, cluster, ingest.FinishFill, arguments)
+	waitForOutput(t, writer, "taking a new base")
+	cluster.RequireSubcommand(t, arguments...)
+	require.Len(t, listObjects(t, client, 0), 1)
+
+	revision = putValue(t, client, getPodKey(1), encodeObject("later"))
+	writer.WaitUntil(t, "the backup has the recovered cluster", func() error {
+		output, err := cluster.RunSubcommand(t.Context(), "restore", location, "--verify-only", "--revision", fmt.Sprint(revision))
+		if err == nil {
+			require.Contains(t, output, "verified 2 objects")
+		}
+		return err
+	})
+}

@@ -34,6 +34,11 @@ func (c ReportContinuousBackup) apply(t *transaction) error {
 	case c.Backup.HeldRevision < 0 || c.Backup.Lag < 0 || len(c.Backup.Location) > maxLocationBytes:
 		return newError(ErrInvalid, "held revision %d or lag %v is negative, or the location exceeds %d bytes", c.Backup.HeldRevision, c.Backup.Lag, maxLocationBytes)
 	case index >= 0:
+		// A command that restarts before each base is complete must not reset the lag.
+		if previous := t.ContinuousBackups[index]; c.Backup.RestorableRevision == 0 {
+			age := time.Duration(max(c.Backup.ReportUnixTime-previous.ReportUnixTime, 0)) * time.Second
+			c.Backup.RestorableRevision, c.Backup.Lag = previous.RestorableRevision, domain.ShiftDeadline(previous.Lag, age)
+		}
 		t.ContinuousBackups = slices.Clone(t.ContinuousBackups)
 		t.ContinuousBackups[index] = c.Backup
 	case len(t.ContinuousBackups) >= cluster.MaxContinuousBackupCount:

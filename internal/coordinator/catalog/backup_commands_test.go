@@ -63,3 +63,19 @@ func TestStandbyLimitIsFinalOnceAPromotionHasBegun(t *testing.T) {
 	require.Nil(t, state.GetStandby())
 	require.ErrorIs(t, advanceStandby(4, 4, false), ErrConflict)
 }
+
+func TestBackupLagGrowsUntilAReportHasARestorableRevision(t *testing.T) {
+	state := newBackupTransaction()
+	for _, step := range []struct {
+		report      cluster.ContinuousBackup
+		expectedLag time.Duration
+	}{
+		{cluster.ContinuousBackup{ReportUnixTime: 100, RestorableRevision: 5, Lag: time.Second}, time.Second},
+		{cluster.ContinuousBackup{ReportUnixTime: 160}, 61 * time.Second},
+		{cluster.ContinuousBackup{ReportUnixTime: 170, RestorableRevision: 9, Lag: 2 * time.Second}, 2 * time.Second},
+	} {
+		require.NoError(t, ReportContinuousBackup{Backup: step.report}.apply(state))
+		require.Equal(t, step.expectedLag, state.ContinuousBackups[0].GetLag(time.Unix(step.report.ReportUnixTime+5, 0)))
+	}
+	require.Equal(t, 102*time.Second, state.ContinuousBackups[0].GetLag(time.Unix(270, 0)), "the command has stopped")
+}

@@ -123,6 +123,7 @@ func TestGapEndsAChain(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(m.root, m.bases[1].String())))
 	_, err = m.restoreState(Target{})
 	require.ErrorContains(t, err, fmt.Sprintf("--revision %d", end))
+	m.requireRevision(end, Target{IsRepeatable: true})
 }
 
 func TestPruneKeepsEveryStateOfTheRetention(t *testing.T) {

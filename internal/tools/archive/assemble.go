@@ -68,8 +68,16 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 	changes := &sorter{key: a.Key, runBytes: cmp.Or(a.runBytes, defaultRunBytes)}
 	defer changes.close()
 	a.ReportMessage("reading the changes after the base at %v", start)
-	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, slices.Max(append(sequences, base.Sequence)), func(batch Batch) error { return changes.addChanges(batch.Changes) })
-	if logErr == nil && !isAtTarget && a.Target != (Target{}) {
+	earliest := start
+	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, slices.Max(append(sequences, base.Sequence)), func(batch Batch) error {
+		if batch.Destination.Revision > earliest.Revision {
+			earliest = batch.Destination
+		}
+		return changes.addChanges(batch.Changes)
+	})
+	if a.Target.IsRepeatable && (logErr == nil || errors.Is(logErr, ErrGap)) {
+		point, logErr = earliest, nil
+	} else if logErr == nil && !isAtTarget && a.Target.IsPast() {
 		logErr = errors.New("the log ends before the requested state")
 	} else if logErr != nil && !IsDamage(logErr) && !errors.Is(logErr, ErrGap) {
 		return nil, point, logErr

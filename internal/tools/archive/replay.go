@@ -48,11 +48,17 @@ func (p Point) checkSuccessor(segment *Segment) (err error) {
 	return fmt.Errorf("object %s: %w", getSegmentName(segment.Sequence), err)
 }
 
-// Target selects the last state at or before Revision or Time, of which at most one is set. The zero value selects the end of the log.
+// Target selects the last state at or before Revision or Time, of which at most one is set. Without both, it selects the end of the log.
 type Target struct {
 	Revision domain.Revision
 	Time     time.Time
+	// IsRepeatable selects a state that stays the same until the next change: the end of the last chain that has a base,
+	// as of the first segment that has reached it.
+	IsRepeatable bool
 }
+
+// IsPast reports whether t has a Revision or a Time.
+func (t Target) IsPast() bool { return t.Revision != 0 || !t.Time.IsZero() }
 
 // includesMark reports whether the state of mark is at or before t.
 func (t Target) includesMark(mark Mark) bool {
