@@ -1,15 +1,21 @@
 #!/usr/bin/env bash
-# Usage: measure-backup.sh fill|transfer|unprotected|continuous PROGRAM DATA_DIRECTORY
-# fill creates the source cluster in DATA_DIRECTORY, which the other scenarios use. transfer times a backup and its restore.
-# unprotected and continuous run the checked reference load without and with a continuous backup to LOCATION, whose
-# restore the latter then times. docs/performance.md has the results.
+# Usage: measure-backup.sh PROGRAM DATA_DIRECTORY STEP...
+# Starts the source cluster in DATA_DIRECTORY, and runs the steps in order. docs/performance.md has the results.
+#   fill               creates the objects, once
+#   backup             times a backup
+#   continuous         starts a continuous backup to LOCATION, and waits for its base
+#   load               runs the checked reference load
+#   load-with-backups  does so beside backups that follow each other
+#   restore            stops the source, and times the restore of the last backup or continuous step
 set -euo pipefail
 
-scenario=$1 program=$2 directory=$3
+program=$1 directory=$2
+shift 2
+client=(taskset -c "${GENERATOR_CPUS:-20-31}" "${CLIENT_PROGRAM:-$program}")
 bench=(taskset -c "${GENERATOR_CPUS:-20-31}" "${KSHARD_BENCH:-bin/kshard-bench}")
 source_flags=(--endpoints "127.0.0.1:23790,127.0.0.1:23791") target_flags=(--endpoints 127.0.0.1:23890)
 dataset=(--objects "${OBJECTS:-2000000}")
-location=${LOCATION:-$directory/archive}
+location="" backup_process=""
 TIMEFORMAT='%1R s, CPU %1U + %1S s'
 
 stop_processes() {
@@ -17,7 +23,7 @@ stop_processes() {
   mapfile -t processes < <(jobs -p)
   if ((${#processes[@]})); then kill "${processes[@]}" && wait; fi
 }
-trap 'stop_processes; rm -rf "$directory"/{target,archive,file.backup}' EXIT
+trap 'stop_processes; rm -rf "$directory"/{target,archive,file.backup,stop}' EXIT
 
 # start_cluster NAME PORT
 start_cluster() {
@@ -28,57 +34,70 @@ start_cluster() {
 
 # time_command NAME ARGUMENT...
 time_command() {
-  echo -n "$1: "
-  shift
-  { time taskset -c "${GENERATOR_CPUS:-20-31}" "$program" "$@" 2>"$directory/command.log"; } 2>&1 | paste -sd' '
+  { echo "$1:" && time "${client[@]}" "${@:2}" 2>"$directory/command.log"; } 2>&1 | paste -sd' '
 }
 
-# time_restore LOCATION
-time_restore() {
-  stop_processes
-  start_cluster target 23890
-  time_command restore restore "$1" "${target_flags[@]}"
+# sample_backup prints the continuous backup's CPU use and lag.
+sample_backup() {
+  local ticks previous_ticks=""
+  while ticks=$(awk '{ print $14 + $15 }' "/proc/$backup_process/stat"); do
+    if [[ $previous_ticks ]]; then
+      echo "continuous: $(((ticks - previous_ticks) / 5))% of a core, $("$program" status "${source_flags[@]}" | grep -o 'lag [0-9.]* s')"
+    fi
+    previous_ticks=$ticks
+    sleep 5
+  done
+}
+
+repeat_backups() {
+  while [[ ! -e $directory/stop ]]; do time_command "backup under load" backup "$directory/file.backup" "${source_flags[@]}"; done
 }
 
 run_load() {
+  local sampler_process=""
+  if [[ $backup_process ]]; then
+    sample_backup &
+    sampler_process=$!
+  fi
   "${bench[@]}" run "${source_flags[@]}" "${dataset[@]}" --read-rate "${READ_RATE:-150000}" --write-rate "${WRITE_RATE:-25000}" \
-    --warmup 5s --duration "${DURATION:-20s}" --keys-only-snapshots
-}
-
-# sample_backup PID prints the backup's CPU use and lag while the load runs.
-sample_backup() {
-  local ticks previous_ticks=0
-  while sleep 5; do
-    ticks=$(awk '{ print $14 + $15 }' "/proc/$1/stat")
-    echo "backup: $(((ticks - previous_ticks) / 5))% of a core, $("$program" status "${source_flags[@]}" | grep -o 'lag .*')"
-    previous_ticks=$ticks
-  done
+    --warmup "${WARMUP:-5s}" --duration "${DURATION:-20s}" --keys-only-snapshots
+  if [[ $sampler_process ]]; then kill "$sampler_process"; fi
 }
 
 mkdir -p "$directory"
 start_cluster source 23790
-case $scenario in
-fill)
-  mapfile -t split_keys < <("${bench[@]}" partition "${dataset[@]}" --parts "${SHARDS:-12}")
-  "$program" split /registry/ "${split_keys[@]/#/--at-key=}" "${source_flags[@]}"
-  "${bench[@]}" load "${source_flags[@]}" "${dataset[@]}" --concurrency 2048
-  ;;
-transfer)
-  time_command backup backup "$directory/file.backup" "${source_flags[@]}"
-  time_restore "$directory/file.backup"
-  ;;
-unprotected) run_load ;;
-continuous)
-  taskset -c "${GENERATOR_CPUS:-20-31}" "$program" backup "$location" --continuous "${source_flags[@]}" 2>"$directory/backup.log" &
-  backup_process=$!
-  until grep 'saved a base' "$directory/backup.log"; do sleep 0.2; done
-  sample_backup "$backup_process" &
-  sampler_process=$!
-  run_load
-  kill "$sampler_process" "$backup_process"
-  wait "$backup_process"
-  "$program" cancel --backup "$("$program" status "${source_flags[@]}" | awk '/^continuous backup/ { print $3 }')" "${source_flags[@]}" >/dev/null
-  time_restore "$location"
-  ;;
-*) echo "scenario is $scenario, expected fill, transfer, unprotected or continuous" >&2 && exit 1 ;;
-esac
+for step; do
+  case $step in
+  fill)
+    "$program" split /registry/ --at-key "$("${bench[@]}" partition "${dataset[@]}" --parts "${SHARDS:-12}" | paste -sd,)" "${source_flags[@]}" >/dev/null
+    "${bench[@]}" load "${source_flags[@]}" "${dataset[@]}" --concurrency 2048
+    ;;
+  backup)
+    location=$directory/file.backup
+    time_command backup backup "$location" "${source_flags[@]}"
+    ;;
+  continuous)
+    location=${LOCATION:-$directory/archive}
+    "${client[@]}" backup "$location" --continuous "${source_flags[@]}" 2>"$directory/backup.log" &
+    backup_process=$!
+    until grep 'saved a base' "$directory/backup.log"; do kill -0 "$backup_process" && sleep 0.2 || exit; done
+    ;;
+  load) run_load ;;
+  load-with-backups)
+    repeat_backups &
+    repeating_process=$!
+    run_load
+    touch "$directory/stop" && wait "$repeating_process"
+    ;;
+  restore)
+    if [[ $backup_process ]]; then
+      kill "$backup_process" && wait "$backup_process"
+      "$program" cancel --backup "$("$program" status "${source_flags[@]}" | awk '/^continuous backup/ { print $3 }')" "${source_flags[@]}" >/dev/null
+    fi
+    stop_processes
+    start_cluster target 23890
+    time_command restore restore "$location" "${target_flags[@]}"
+    ;;
+  *) echo "step is $step; the top of $0 lists the steps" >&2 && exit 1 ;;
+  esac
+done

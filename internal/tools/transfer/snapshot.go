@@ -17,7 +17,7 @@ import (
 const sectionKeyCount, maxSectionCount = 1536, maxCallCount - 1
 
 // ReadSnapshot returns the objects of manifest, with the TTLs that they had at stateTime.
-func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time) pages {
+func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time) backup.Pages {
 	request := newPageRequest(manifest)
 	request.AcceptsNegativeTTLs = c.state.GetFormatVersion() >= codec.Version6
 	return prefetchSections(ctx, maxSectionCount, func(ctx context.Context, yield func(pageOpener) bool) {
