@@ -117,6 +117,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
 		}
+		c.tick.followState(state)
 		c.slowMembers = 0
 		for index, node := range c.members {
 			if state.IsSlowNode(node) {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
@@ -67,12 +68,20 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 }
 
 // computeTickInterval returns zero for a few clients that wait for each answer, however fast they are:
-// each adds at most one operation per round trip.
-func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration) time.Duration {
+// each adds at most one operation per round trip. A node without a gateway multiplies interval by storageFactor.
+//
+// Each tick costs a storage node an allocation, a log sync and their wake-ups, however few writes it has. With many
+// such nodes, they therefore use every second tick of the gateways, which delays no read. See journal/many-shards.md.
+func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration, leadingNodeCount int) (interval, storageFactor time.Duration) {
 	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
 	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
 	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), thresholds.MaxInterval)
-	return time.Duration(share * float64(limit))
+	storageFactor = 1
+	if leadingNodeCount >= thresholds.MinLeadingNodeCount && 2*limit.Round(tickResolution) <= thresholds.MaxStorageInterval {
+		storageLimit := min(time.Duration(leadingNodeCount)*thresholds.IntervalPerLeadingNode, thresholds.MaxStorageInterval)
+		limit, storageFactor = min(max(limit, storageLimit/2), thresholds.MaxInterval), 2
+	}
+	return time.Duration(share * float64(limit)), storageFactor
 }
 
 // tickController sets the tick interval of a client's node.
@@ -87,6 +96,25 @@ type tickController struct {
 	expiryTimer                 *eventloop.Timer
 	// interval is the moving average, as of updateTime.
 	interval, updateTime time.Duration
+	// leadingNodeCount estimates the nodes that lead a shard with keys.
+	leadingNodeCount int
+	isGateway        bool
+}
+
+func (t *tickController) followState(state *cluster.State) {
+	shards, storageNodeCount := map[domain.ShardID]bool{}, 0
+	for _, route := range state.Routing {
+		shards[route.Shard] = true
+	}
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleStorage) {
+			storageNodeCount++
+		}
+		if node.ID == t.loop.ID {
+			t.isGateway = node.HasRole(cluster.RoleGateway)
+		}
+	}
+	t.leadingNodeCount = min(len(shards), storageNodeCount)
 }
 
 func (t *tickController) recordAllocation(operationCount int64, roundTrip time.Duration) {
@@ -101,9 +129,13 @@ func (t *tickController) recordAllocation(operationCount int64, roundTrip time.D
 	if measured.OperationRate == 0 {
 		measured.OperationRate = t.ownLoad.last.OperationRate * max(measured.ClientCount, 1)
 	}
-	target, weight := computeTickInterval(&t.loop.Tuning.Tick, measured, t.lastRoundTrip), min(float64(now-t.updateTime)/float64(smoothingTime), 1)
+	target, factor := computeTickInterval(&t.loop.Tuning.Tick, measured, t.lastRoundTrip, t.leadingNodeCount)
+	if t.isGateway {
+		factor = 1
+	}
+	weight := min(float64(now-t.updateTime)/float64(smoothingTime), 1)
 	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
-	t.loop.SetTickInterval(t.interval.Round(tickResolution))
+	t.loop.SetTickInterval(factor * t.interval.Round(tickResolution))
 }
 
 // RefreshTickInterval asks the members for their load, unless a recent allocation has. A node that is busy

@@ -15,6 +15,10 @@ type Tick struct {
 	MinRoundTrip time.Duration
 	// The limit is IntervalPerClient for each client of the sequencer, from BusyInterval to MaxInterval.
 	BusyInterval, MaxInterval, IntervalPerClient time.Duration
+	// From MinLeadingNodeCount nodes that lead shards, a storage node's interval is twice a gateway's. Its limit is then
+	// IntervalPerLeadingNode for each, up to MaxStorageInterval. That does not apply if gateways need more than half of that maximum.
+	MinLeadingNodeCount                        int
+	IntervalPerLeadingNode, MaxStorageInterval time.Duration
 }
 
 func drawTick(random *rand.Rand) Tick {
@@ -25,5 +29,9 @@ func drawTick(random *rand.Rand) Tick {
 		BusyInterval:      drawValue(random, 4*time.Millisecond, 2*time.Millisecond),
 		MaxInterval:       10 * time.Millisecond,
 		IntervalPerClient: drawValue(random, 105*time.Microsecond, time.Millisecond),
+
+		MinLeadingNodeCount:    drawValue(random, 14, 2),
+		IntervalPerLeadingNode: 440 * time.Microsecond,
+		MaxStorageInterval:     14 * time.Millisecond,
 	}
 }
