@@ -19,8 +19,10 @@ type TickSource interface {
 
 type tickState struct {
 	interval time.Duration
-	timer    *Timer
-	source   TickSource
+	// origin is added to the loop's time before it is divided by interval.
+	origin time.Duration
+	timer  *Timer
+	source TickSource
 	// callbacks wait for the next tick.
 	callbacks []func()
 	// isRunning is true from the start of a tick to the end of its batch.
@@ -31,6 +33,9 @@ type tickState struct {
 // SetTickSource makes each tick begin with the requests of source. The node's ticks then fall between
 // those of nodes without a source, so that its requests arrive shortly before their rounds start.
 func (l *Loop) SetTickSource(source TickSource) { l.tick.source = source }
+
+// SetTickOrigin states the wall time at which GetTime was zero. Nodes that started at different times then have the same ticks.
+func (l *Loop) SetTickOrigin(origin time.Time) { l.tick.origin = time.Duration(origin.UnixNano()) }
 
 // SetTickInterval sets the time between ticks. With zero, every batch of events is a tick.
 func (l *Loop) SetTickInterval(interval time.Duration) {
@@ -68,7 +73,7 @@ func (l *Loop) NewTickTrigger(callback func()) func() {
 }
 
 func (l *Loop) scheduleTick() {
-	t, now := &l.tick, l.GetTime()
+	t, now := &l.tick, l.GetTime()+l.tick.origin
 	if t.source != nil {
 		now += t.interval / 2
 	}

@@ -125,6 +125,7 @@ func New(options Options) *Driver {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.wake <- struct{}{}
 	d.Loop = eventloop.New(options.ID, d, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), options.Logger)
+	d.Loop.SetTickOrigin(d.origin)
 	d.Loop.RunOnceJoined(d.closeLinks)
 	return d
 }

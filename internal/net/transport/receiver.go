@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
@@ -105,7 +106,8 @@ func (r *receiver) waitForSockets(hasBacklog bool) []int {
 	if interval, hasWork := r.driver.mailbox.getPollState(); interval > 0 {
 		r.sockets.SuspendWakeups()
 		if !hasBacklog && !hasWork {
-			pollTime := r.driver.GetTime().Truncate(interval) + interval
+			origin := time.Duration(r.driver.origin.UnixNano()) // A poll coincides with each tick.
+			pollTime := (origin + r.driver.GetTime()).Truncate(interval) + interval - origin
 			r.yielder.YieldIfSaturated()
 			if delay := pollTime - r.driver.GetTime(); delay > 0 {
 				poller.Sleep(delay)
