@@ -16,6 +16,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
+const sharingTickCount = 4
+
 // logWriter combines the updates of all groups into one log write at a time. Everything added
 // within one callback of the loop is written atomically, and callbacks run in order.
 type logWriter struct {
@@ -34,6 +36,8 @@ type logWriter struct {
 	// dueTime is when pending must be written at the latest. allowedTime is zero except during AllowDelay.
 	dueTime, allowedTime time.Duration
 	dueTimer             *eventloop.Timer
+	// sharingEndTime is shortly after the last entries that allowed no delay. Until then, further ones are likely.
+	sharingEndTime time.Duration
 	// lastDuration is that of the last write.
 	lastDuration time.Duration
 	// unwrittenBytes is the size of the entries in pending and in the current write.
@@ -49,6 +53,9 @@ type logWriter struct {
 func (w *logWriter) AddUpdate(update wal.Update) {
 	w.pending.Updates = append(w.pending.Updates, update)
 	w.unwrittenBytes += GetDataSize(update.Entries)
+	if interval := w.loop.GetTickInterval(); interval > 0 && w.allowedTime == 0 && len(update.Entries) > 0 {
+		w.sharingEndTime = w.loop.GetTime() + sharingTickCount*interval
+	}
 	w.AdvanceSequence()
 }
 
@@ -83,9 +90,11 @@ func (w *logWriter) RequestWrite() {
 }
 
 // AllowDelay lets the changes of add wait for the next write that others need, but so briefly that they are still
-// durable within three quarters of a tick. A node that has no tick or a slow disk does not wait.
+// durable within three quarters of a tick. A node does not wait if it has no tick, a slow disk, or no such writes.
 func (w *logWriter) AllowDelay(add func()) {
-	w.allowedTime = w.loop.GetTime() + w.loop.GetTickInterval()*3/4 - w.lastDuration
+	if w.allowedTime = w.loop.GetTime(); w.allowedTime < w.sharingEndTime {
+		w.allowedTime += w.loop.GetTickInterval()*3/4 - w.lastDuration
+	}
 	add()
 	w.allowedTime = 0
 }
