@@ -18,6 +18,9 @@ const (
 	// A feed that uses bounds sends a demand only after minBoundTimeout plus boundTimeoutTickCount ticks without progress.
 	minBoundTimeout       = 10 * time.Millisecond
 	boundTimeoutTickCount = 3
+	// For prefetchTickCount ticks after an event, a topic's bounds are read before the next one arrives. A later read would
+	// often include the shards' next rounds, and wait for them.
+	prefetchTickCount = 4
 )
 
 // BoundReader is the part of sequencer.Client that watches use.
@@ -42,6 +45,8 @@ type feedBounds struct {
 	isBoundQueued bool
 	// lastAdvanceTime is when feed.through last rose, or the feed began to lag.
 	lastAdvanceTime time.Duration
+	// Until prefetchEndTime, the bound is read in every tick.
+	prefetchEndTime time.Duration
 }
 
 func (f *feed) usesBounds() bool { return f.isMerged && f.closed > 0 && f.hub.bounds.reader != nil }
@@ -101,7 +106,24 @@ func newBoundQueue(h *Hub) *boundQueue {
 	return q
 }
 
-func (f *feed) needsBound() bool { return f.usesBounds() && f.demand > max(f.through, f.readDemand) }
+func (f *feed) needsBound() bool {
+	return f.usesBounds() && (f.demand > max(f.through, f.readDemand) || f.hub.loop.GetTime() < f.prefetchEndTime)
+}
+
+// prefetchBounds runs after each merge. It does nothing unless the topic has several sources and a new target.
+func (t *topic) prefetchBounds() {
+	if len(t.sources) <= 1 || t.GetTarget() <= t.prefetchTarget {
+		return
+	}
+	t.prefetchTarget = t.GetTarget()
+	endTime := t.hub.loop.GetTime() + prefetchTickCount*t.hub.loop.GetTickInterval()
+	for _, s := range t.sources {
+		if s.feed != nil {
+			s.feed.prefetchEndTime = endTime
+			t.hub.bounds.addFeed(s.feed)
+		}
+	}
+}
 
 func (q *boundQueue) addFeed(f *feed) {
 	if !f.isBoundQueued && f.needsBound() {
@@ -132,6 +154,7 @@ func (q *boundQueue) readBounds() {
 			if through := f.findBoundRevision(); through > f.through {
 				f.advanceTo(through)
 			}
+			q.addFeed(f)
 		}
 		if q.openReadCount--; len(q.feeds) > 0 {
 			q.scheduleRead()

@@ -290,6 +290,7 @@ func (h *Hub) mergeChangedTopics() {
 		t.mergeEvents()
 		t.limitSize()
 		t.awaitSources()
+		t.prefetchBounds()
 	}
 	clear(h.changedTopics)
 	h.changedTopics, h.extraCopyCount = h.changedTopics[:0], 0

@@ -24,6 +24,8 @@ type topic struct {
 	hasExcessOverlap bool
 	// extensionOffset is log.EndOffset at the last call of extendOrEndSuspension.
 	extensionOffset int64
+	// prefetchTarget is the target at the last call of prefetchBounds.
+	prefetchTarget domain.Revision
 
 	writes writeMeter
 	sample writeSample
