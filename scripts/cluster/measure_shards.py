@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures one load on a local cluster whose keys are spread over all shards, and prints its cost by role.
 
-Options that this script does not know go to "kshard-bench run", such as --fan-out or --watches.
+Options that this script does not know go to "kshard-bench run", such as --watches.
 """
 
 import argparse
@@ -43,6 +43,7 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--storage-nodes", type=int, required=True)
     parser.add_argument("--gateways", type=int, default=2)
     parser.add_argument("--rate", type=int, default=64_000, help="operations per second, of which a seventh is writes")
+    parser.add_argument("--wide-type", help="split and use only this type, and make every watch cover all of it")
     parser.add_argument("--objects", type=int, default=100_000)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--memory-limit", default="1GiB")
@@ -99,8 +100,13 @@ def measure_load(options: argparse.Namespace, bench_arguments: list[str], nodes:
 
     endpoints = [f"127.0.0.1:{FIRST_CLIENT_PORT + index}" for index in range(options.gateways)]
     all_endpoints = f"--endpoints={','.join(endpoints)}"
-    keys = subprocess.check_output(build_bench_command("partition", "--parts", options.shards), text=True).split()
-    split_arguments = ["split", "/registry/", "--at-key", ",".join(keys), "--endpoints", endpoints[0]]
+    prefix = f"/registry/{options.wide_type}/" if options.wide_type else "/registry/"
+    keys = subprocess.check_output(build_bench_command("partition", "--parts", 16 * options.shards), text=True).split()
+    keys = [key for key in keys if key.startswith(prefix)]
+    keys = [keys[index * (len(keys) + 1) // options.shards - 1] for index in range(1, options.shards)]
+    if options.wide_type:
+        bench_arguments = [*bench_arguments, "--types", options.wide_type, "--fan-out"]
+    split_arguments = ["split", prefix, "--at-key", ",".join(keys), "--endpoints", endpoints[0]]
     subprocess.run([options.bin_directory / "kshard", *split_arguments], check=True, stdout=subprocess.DEVNULL)
     subprocess.run(build_bench_command("load", all_endpoints), check=True, capture_output=True)
     command = build_bench_command(
@@ -113,7 +119,7 @@ def measure_load(options: argparse.Namespace, bench_arguments: list[str], nodes:
         next(line for line in generator.stdout if "starting the load" in line)
         time.sleep(WARMUP_SECONDS)
         rates = measure_rates(nodes, options.seconds - 1)
-        print("".join(line for line in generator.stdout if re.match("read |write|check", line)), end="")
+        print("".join(line for line in generator.stdout if re.match("operation|read |write|check", line)), end="")
     for role, columns in sorted(rates.items()):
         print(role, *(f"{column}={rate:.0f}" for column, rate in columns.items() if rate >= 1))
     print(f"{rates['all']['millicores'] * 1000 / options.rate:.0f} CPU-µs per operation, exit {generator.returncode}")
