@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -16,11 +17,15 @@ const (
 	// maxPendingBoundCount is the number of a shard's rounds that a feed awaits separately.
 	maxPendingBoundCount = 4
 	// A feed that uses bounds sends a demand only after minBoundTimeout plus boundTimeoutTickCount ticks without progress.
-	minBoundTimeout       = 10 * time.Millisecond
-	boundTimeoutTickCount = 3
+	minBoundTimeout       = 2 * maxBoundInterval
+	boundTimeoutTickCount = 2
 	// For prefetchTickCount ticks after an event, a topic's bounds are read before the next one arrives. A later read would
 	// often include the shards' next rounds, and wait for them.
 	prefetchTickCount = 4
+	// Without a long tick, two reads are minDemandInterval plus boundSpacing for each feed apart, up to maxBoundInterval.
+	// Every event would otherwise make every gateway ask every coordinator.
+	boundSpacing     = 50 * time.Microsecond
+	maxBoundInterval = 10 * time.Millisecond
 )
 
 // BoundReader is the part of sequencer.Client that watches use.
@@ -94,6 +99,8 @@ func (f *feed) findBoundRevision() domain.Revision {
 
 // boundQueue reads the bounds of all lagging feeds with one request in each tick.
 type boundQueue struct {
+	loop          *eventloop.Loop
+	spacingTimer  *eventloop.Timer
 	reader        BoundReader
 	feeds         []*feed
 	openReadCount int
@@ -101,7 +108,7 @@ type boundQueue struct {
 }
 
 func newBoundQueue(h *Hub) *boundQueue {
-	q := &boundQueue{reader: h.options.Bounds}
+	q := &boundQueue{loop: h.loop, reader: h.options.Bounds}
 	q.scheduleRead = h.loop.NewTickTrigger(q.readBounds)
 	return q
 }
@@ -133,7 +140,7 @@ func (q *boundQueue) addFeed(f *feed) {
 }
 
 func (q *boundQueue) readBounds() {
-	if q.openReadCount >= maxOpenBoundReadCount {
+	if q.openReadCount >= maxOpenBoundReadCount || q.spacingTimer.IsPending() {
 		return
 	}
 	feeds := slices.DeleteFunc(q.feeds, func(f *feed) bool {
@@ -146,6 +153,9 @@ func (q *boundQueue) readBounds() {
 	types := make([]sequencer.ShardType, len(feeds))
 	for index, f := range feeds {
 		types[index], f.readDemand = f.shardType, f.demand
+	}
+	if delay := min(minDemandInterval+time.Duration(len(feeds))*boundSpacing, maxBoundInterval) - 2*q.loop.GetTickInterval(); delay > 0 {
+		q.spacingTimer = q.loop.RunAfter(delay, q.scheduleRead)
 	}
 	q.openReadCount++
 	q.reader.ReadShardBounds(types, func(current domain.Revision, bounds []domain.Revision) {

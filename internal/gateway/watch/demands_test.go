@@ -30,11 +30,12 @@ func TestBusyTopicSendsNoDemandsToShardsWithoutWrites(t *testing.T) {
 	m.hub.bounds.reader = m
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	m.putEachMillisecond(2, 1, time.Second)
-	demandCount := m.hub.GetStatistics().Demands
+	demandCount, fetchCount := m.hub.GetStatistics().Demands, m.fetchCount
 	m.putEachMillisecond(2, 1, time.Second)
 	m.putEachMillisecond(3, 1, time.Second)
 	require.Equal(t, demandCount, m.hub.GetStatistics().Demands)
-	require.Greater(t, w.eventCount, len(m.events)-10)
+	require.Less(t, m.fetchCount-fetchCount, int(2*time.Second/minDemandInterval))
+	require.Greater(t, w.eventCount, len(m.events)-20)
 }
 
 func TestBoundDelaysEventsBehindAnUnreportedWrite(t *testing.T) {

@@ -278,6 +278,7 @@ func (m *model) GetKnownRevision() domain.Revision { return m.knownRevision }
 func (m *model) GetCompactRevision() domain.Revision { return m.reportedCompactRevision }
 
 func (m *model) ReadShardBounds(types []sequencer.ShardType, done func(domain.Revision, []domain.Revision)) {
+	m.fetchCount++
 	current, bounds := m.revision, make([]domain.Revision, len(types))
 	for index, key := range types {
 		bounds[index] = m.shards[key.Shard].bound
