@@ -237,7 +237,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} approaches its limit of watches.
-          action: Add gateways, or raise the gateway's --memory-limit.
+          action: Raise the gateway's --memory-limit, or add gateways. If one API server holds most of the watches, add API servers instead.
       - record: kshard:affected
         expr: kshard_replica_closed_revision_lag_seconds > 1
         labels: {condition: closed_revision}
