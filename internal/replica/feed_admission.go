@@ -35,7 +35,7 @@ type lagState struct {
 // The controller requests a fence only after the source has applied wire.StepPrepare.
 func (r *replica) hasStableOwnership(span keyspace.Span) bool {
 	move := &r.state.Move
-	return (r.canServeFeed(span) && !(move.IsSource && move.Span.Overlaps(span))) || failpoint.IsEnabled("move-source-reports-closed")
+	return (r.canServeFeed(span) && (!move.IsSource || !move.Span.Overlaps(span))) || failpoint.IsEnabled("move-source-reports-closed")
 }
 
 func (r *replica) isCurrent() bool {

@@ -15,7 +15,7 @@ import (
 // maxShardTypeCount limits the bounds of types in one member. A further one replaces them all by their maximum.
 const maxShardTypeCount = 1 << 16
 
-// AnyType, as ShardType.Type, selects the highest bound of the shard's types.
+// AnyType is the ShardType.Type that selects the highest bound of the shard's types.
 const AnyType KeyHash = 0
 
 // ShardType stands for the keys of one type that one shard owns. Type is the HashKey of the type's prefix.

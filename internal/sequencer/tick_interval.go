@@ -72,7 +72,7 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 //
 // Each tick costs a storage node an allocation, a log sync and their wake-ups, however few writes it has. With many
 // such nodes, they therefore use every second tick of the gateways, which delays no read. See journal/many-shards.md.
-func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration, leadingNodeCount int) (interval, storageFactor time.Duration) {
+func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration, leadingNodeCount int) (interval time.Duration, storageFactor int) {
 	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
 	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
 	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), thresholds.MaxInterval)
@@ -135,7 +135,7 @@ func (t *tickController) recordAllocation(operationCount int64, roundTrip time.D
 	}
 	weight := min(float64(now-t.updateTime)/float64(smoothingTime), 1)
 	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
-	t.loop.SetTickInterval(factor * t.interval.Round(tickResolution))
+	t.loop.SetTickInterval(time.Duration(factor) * t.interval.Round(tickResolution))
 }
 
 // RefreshTickInterval asks the members for their load, unless a recent allocation has. A node that is busy

@@ -25,7 +25,7 @@ func TestStorageNodesSkipTicksOnlyIfTheyAreMany(t *testing.T) {
 	} {
 		interval, factor := computeTickInterval(&thresholds, load{test.operationRate, test.clientCount}, 0, test.leadingNodeCount)
 		interval = interval.Round(tickResolution)
-		require.Equal(t, []time.Duration{test.gateway, test.storage}, []time.Duration{interval, factor * interval}, "%+v", test)
+		require.Equal(t, []time.Duration{test.gateway, test.storage}, []time.Duration{interval, time.Duration(factor) * interval}, "%+v", test)
 	}
 	thresholds.MaxInterval = 0 // as on a coordinator
 	interval, _ := computeTickInterval(&thresholds, load{64_000, 34}, 0, 32)
