@@ -1,0 +1,44 @@
+# Indexes of labels and fields
+
+**Problem.** A list of one node's pods examined every pod: about 60 CPU-seconds of the store at 4M pods, by extrapolation from the gateway prototype. The target is 100 ms.
+An indexed list must equal a filtered scan at every retained revision, writers send nothing but values, and the default indexes may cost a tenth of the store's CPU.
+
+**Decision.** `internal/storage/objectindex` stores entries `(term, key, end revision)` in the replica's database, in the batch of the version. Three places know of it:
+`addVersion`, through which every write, move, restore and import passes, `Discard` and `Clear`. Snapshots, repairs, erasure and the comparison of replicas
+treat its records like all others. The index only proposes keys. The scan reads each row at its revision and applies the hint, so a surplus entry is harmless.
+
+## Options
+
+All but the chosen one were reasoned, not built.
+
+| Option | For | Against |
+|---|---|---|
+| In memory on each replica, rebuilt at every start | No format, log entry or disk space | About 100 bytes a key outside any cache limit. After a power loss, all kubelets list while no index exists. |
+| A Bloom filter of the values in each block | Almost no writes | 100 pods lie in up to 100 blocks of 3,000 keys. |
+| One entry for each version | Lives exactly as long as its version | A set and a delete for each index at every update. A discard does not know the term. |
+| One entry for each term and key, overwritten with the revision at every update; a sweep deletes those whose version is gone | One hook, and no previous value | A set for each index at every update, and a pass over the whole index after each compaction, also on an idle shard. Erasure must await that pass. |
+| Entries that change only with the term; the old term is parsed from the previous value | No write for most updates | A disk read in the apply step if that value is not cached. See the first wrong guess. |
+| **The same, with a term record for each key as the fallback** | The stored bytes depend on no cache and no damage | Twice the records |
+| The gateway derives the terms | One parse instead of three, without decompression | Its catalog may be stale, and moves and restores bypass it, so shards need the code anyway. |
+| Entries keyed by the creation revision, so that a deletion needs no closed entry | Two operations fewer for each deletion | After a restore or a recovery of an older state, the pending removal deletes the entry of a live key. |
+
+## Wrong guesses
+
+- **The previous value is the same on all replicas.** It may be altered on one, until its repair. An entry derived from it would make that replica diverge for good, and a
+  copy of it would leave the shard without an independent majority. The apply step therefore uses a previous value only if its checksum holds, and else reads the term record.
+  For the same reason the leader reads the values of a backfill, and logs their digests.
+- **An object without the label needs no entry.** A hint passes every custom resource that is stored in another version, with or without the label. So each object has a term, which includes its `apiVersion`.
+- **Catalog versions only rise.** A catalog that is recovered without a coordinator's disk continues from the versions that the storage nodes recorded, which did not include those of index changes. The definitions now carry the cluster ID too.
+
+## Limits
+
+- A value that is altered in a log entry in one replica's memory gets the unknown term there. Lists stay right. The repair of the value does not change the entry, so the comparison rebuilds that replica.
+- A backfill reserves no space in advance. Each step adds at most 1,024 keys, and none starts while the shard is nearly full.
+- A backfill waits for the repair of an altered value. If no replica has it intact, the index stays incomplete until the key is overwritten.
+- The entries of a span that has moved away are deleted in a pass over the whole index, since they are ordered by term.
+- A parser that returns another result for any stored value needs a new format version, and must rebuild the indexes.
+
+## Tests
+
+`TestIndexedListEqualsFilteredHistory` (30 seeds of 600 steps) also requires equal records on a replica with a cache and on one that has none, restarts and suffers altered values, and no leftover record at the end.
+It caught the five planted bugs in 19 to 30 of its 30 seeds. The simulation caught four of them with its first seed, and `backfill-misses-updated-key` in 3 of 57.
