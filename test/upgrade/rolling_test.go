@@ -49,9 +49,12 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
+		_, err := f.RunSubcommand(t.Context(), "index", "add", "pods", "--label", "app")
+		require.ErrorContains(t, err, "indexes need format version 6")
 		f.RequireSubcommand(t, "finish-upgrade")
 		require.Equal(t, codec.MaxVersion, f.getStatus().FormatVersion)
 		f.MovePrefix(t, "/registry/leases/", 1)
+		f.RequireSubcommand(t, "index", "add", "pods", "--field", "spec.nodeName") // This awaits the default index.
 	})
 	// The watches of a gateway that stops resume on the other one.
 	delete(report.Errors, "watch stream: Unavailable: the server is shutting down: reconnect to another endpoint")
