@@ -22,6 +22,22 @@ All but the chosen one were reasoned, not built.
 | The gateway derives the terms | One parse instead of three, without decompression | Its catalog may be stale, and moves and restores bypass it, so shards need the code anyway. |
 | Entries keyed by the creation revision, so that a deletion needs no closed entry | Two operations fewer for each deletion | After a restore or a recovery of an older state, the pending removal deletes the entry of a live key. |
 
+## Measurements
+
+`BenchmarkDefaultIndexes`, one replica, 300,000 keys, 3 shared cores. CPU µs for each operation, in three runs.
+
+| | Create | Update | Delete | List of 100 |
+|---|---|---|---|---|
+| Pod, no index | 10.3, 11.7, 12.6 | 11.9, 12.3, 13.4 | 6.3, 7.8, 7.9 | |
+| Pod, indexed | 10.8, 12.2, 14.3 | 12.8, 14.5, 15.3 | 13.3, 14.8, 16.5 | 944, 958, 963 |
+| Event, no index | 7.0, 7.1, 8.5 | 7.7, 8.1, 8.2 | 6.9, 7.3, 7.4 | |
+| Event, indexed | 9.8, 10.5, 12.8 | 7.7, 8.6, 11.3 | 16.1, 16.9, 23.7 | 1,072, 1,083, 1,607 |
+| 500,000 pods, cache of 64 MiB, no index (one run) | 10.0 | 19.6 | 10.8 | |
+| The same, indexed | 18.1 | 22.5 | 26.8 | 939 |
+
+About half of `RecordChange` is the checksum and the decompression of the two values. A deletion costs six record operations, two of them at the next compaction.
+By calculation, the reference load (3,750 pod and 7,500 event writes/s, three replicas) gains at most 0.33 cores if every event is created and expires, beside 13.6 in all.
+
 ## Wrong guesses
 
 - **The previous value is the same on all replicas.** It may be altered on one, until its repair. An entry derived from it would make that replica diverge for good, and a

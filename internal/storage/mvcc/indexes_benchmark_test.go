@@ -42,7 +42,9 @@ func measureIndex(b *testing.B, index domain.Index, isIndexed bool, object []byt
 		s.runWriter(func(w *Writer) error {
 			return w.SetIndexes(&objectindex.Definitions{CatalogVersion: 1, Indexes: []domain.Index{index}})
 		})
-		s.runWriter(func(w *Writer) error { return w.BackfillIndex(s.GetIndexState().Indexes[0].NewBackfillStep(&wire.ScanReply{})) })
+		s.runWriter(func(w *Writer) error {
+			return w.BackfillIndex(s.GetIndexState().Indexes[0].NewBackfillStep(&wire.ScanReply{}))
+		})
 	}
 	formatField := func(number int) string { return fmt.Sprintf("node-%05d", number%(len(s.keys)/keysPerValue)) }
 	values := make([][]byte, len(s.keys))
