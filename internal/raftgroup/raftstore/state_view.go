@@ -2,7 +2,6 @@ package raftstore
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -55,18 +54,13 @@ func (v *StateView) Close() { _ = v.snapshot.Close() } // never fails
 // That record is appliedKey. A copy passes through several flushes, and Pebble reopens at an earlier
 // one if the end of its manifest is damaged. That state must not claim the view's index.
 func (v *StateView) VisitRecords(cursor []byte, maxBytes int, visit func(key, value []byte) error) (nextCursor []byte, err error) {
-	iterator, err := v.snapshot.NewIter(&engine.IteratorOptions{LowerBound: cursor})
-	if err != nil {
-		return nil, err
-	}
-	nextCursor, err = iterator.VisitRecords(maxBytes, func(key, value []byte) error {
+	nextCursor, err = v.snapshot.VisitRecords(cursor, maxBytes, func(key, value []byte) error {
 		if bytes.Equal(key, appliedKey) {
 			return nil
 		}
 		v.verifyRecord(key, value)
 		return visit(key, value)
 	})
-	err = errors.Join(err, iterator.Close())
 	if err != nil || len(nextCursor) > 0 {
 		return nextCursor, err
 	}

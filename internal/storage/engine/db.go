@@ -242,13 +242,15 @@ func (d *DB) NewIter(options *pebble.IterOptions) (*Iterator, error) {
 type Snapshot struct {
 	stored  *pebble.Snapshot
 	overlay *overlay
+	// lastGap is the one at which the last call of VisitRecords ended, or nil.
+	lastGap atomic.Pointer[storedGap]
 }
 
 // NewSnapshot returns the current state.
 func (d *DB) NewSnapshot() *Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	s := &Snapshot{d.stored.NewSnapshot(), d.getOverlay()}
+	s := &Snapshot{stored: d.stored.NewSnapshot(), overlay: d.getOverlay()}
 	d.jobs.addJob(s, levelOfSnapshot)
 	for index := range s.overlay.views {
 		s.overlay.views[index].buffer.snapshotCount++

@@ -169,6 +169,7 @@ func (m *model) runSteps(count int) {
 		m.compareIterators(m.actual, m.expected)
 		m.compareIterators(m.actual, m.expected)
 		m.compareIterators(actualSnapshot, expectedSnapshot)
+		m.compareRecords(actualSnapshot, expectedSnapshot)
 		require.NoError(m.t, actualSnapshot.Close())
 		require.NoError(m.t, expectedSnapshot.Close())
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -84,9 +85,37 @@ func (b *ValueBatch) VisitValues(visit func(itemIndex int, value []byte) error) 
 	return err
 }
 
-// VisitRecords passes about maxBytes of the records from the first one on to visit, in key order. nextKey is nil after the
+// storedGap states that Pebble has no record of a snapshot from start to end. A nil end is unbounded.
+type storedGap struct{ start, end []byte }
+
+// VisitRecords passes about maxBytes of the records from start on to visit, in key order. nextKey is nil after the
 // last record. The arguments of visit are valid only during the call.
-func (i *Iterator) VisitRecords(maxBytes int, visit func(key, value []byte) error) (nextKey []byte, err error) {
+//
+// To find its next record, Pebble steps over every key that is newer than the snapshot. A call that continues the last one
+// does not repeat that search, which would otherwise cost up to a whole database for each maxBytes of the write buffers.
+func (s *Snapshot) VisitRecords(start []byte, maxBytes int, visit func(key, value []byte) error) (nextKey []byte, err error) {
+	storedBounds := &pebble.IterOptions{LowerBound: start}
+	if gap := s.lastGap.Load(); gap != nil && bytes.Equal(gap.start, start) {
+		if storedBounds.LowerBound = gap.end; gap.end == nil {
+			storedBounds.LowerBound, storedBounds.UpperBound = start, start
+		}
+	}
+	stored, err := s.stored.NewIter(storedBounds)
+	if err != nil {
+		return nil, err
+	}
+	nextKey, err = newIterator(stored, s.overlay, &pebble.IterOptions{LowerBound: start}).visitRecords(maxBytes, visit)
+	if err == nil && nextKey != nil {
+		gap := &storedGap{start: slices.Clone(nextKey)}
+		if stored.Valid() {
+			gap.end = slices.Clone(stored.Key())
+		}
+		s.lastGap.Store(gap)
+	}
+	return nextKey, errors.Join(err, stored.Close())
+}
+
+func (i *Iterator) visitRecords(maxBytes int, visit func(key, value []byte) error) (nextKey []byte, err error) {
 	type record struct{ key, value []byte }
 	var records []record
 	var values ValueBatch
