@@ -39,6 +39,8 @@ type Codec struct {
 	// fields that HasVersion guards only if isLossless is set.
 	requiredVersion Version
 	isLossless      bool
+	// isBorrowed is set while buffer is the input of DecodeBorrowed, which no field may alias.
+	isBorrowed bool
 }
 
 // Append appends the encoding of value to buffer, in the lowest version that holds all its fields. The
@@ -77,12 +79,18 @@ func runCodec(initial Codec, value Coder) (final Codec) {
 
 // Decode fills value from data, which must hold exactly one encoding. It leaves the fields of later
 // versions unchanged.
-func Decode(data []byte, value Coder) error {
+func Decode(data []byte, value Coder) error { return decodeInput(data, value, false) }
+
+// DecodeBorrowed is Decode for data that the caller overwrites afterwards. The first field that would alias data
+// copies the rest of it, once for all later fields. A value without such a field copies nothing.
+func DecodeBorrowed(data []byte, value Coder) error { return decodeInput(data, value, true) }
+
+func decodeInput(data []byte, value Coder, isBorrowed bool) error {
 	version, fields := splitVersionPrefix(data)
 	if version < MinVersion || version > MaxVersion {
 		return fmt.Errorf("decode %T: format version is %d, but this program reads versions %d to %d", value, version, MinVersion, MaxVersion)
 	}
-	result := runCodec(Codec{buffer: fields, isDecoding: true, version: version}, value)
+	result := runCodec(Codec{buffer: fields, isDecoding: true, version: version, isBorrowed: isBorrowed}, value)
 	rest, err := result.buffer, result.err
 	if err == nil && len(rest) != 0 {
 		err = fmt.Errorf("%d trailing bytes", len(rest))
@@ -153,8 +161,21 @@ func (c *Codec) CodeBytes(value *[]byte) {
 	case length == 0:
 		*value = nil
 	default:
+		if c.isBorrowed {
+			c.buffer, c.isBorrowed = slices.Clone(c.buffer), false
+		}
 		*value, c.buffer = c.buffer[:length:length], c.buffer[length:]
 	}
+}
+
+// CodeCopiedBytes is CodeBytes, but a decoded slice has memory of its own, so that it retains no other field.
+func (c *Codec) CodeCopiedBytes(value *[]byte) {
+	isBorrowed := c.isBorrowed
+	c.isBorrowed = false
+	if c.CodeBytes(value); c.isDecoding {
+		*value = slices.Clone(*value)
+	}
+	c.isBorrowed = isBorrowed
 }
 
 // CodeString codes a string, which may hold any bytes. Decoding allocates nothing if value is already equal.

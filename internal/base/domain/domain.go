@@ -94,6 +94,17 @@ func (kv *KeyValue) IsLive() bool { return kv.Version != 0 }
 func (kv *KeyValue) Code(c *codec.Codec) {
 	c.CodeString(&kv.Key)
 	c.CodeBytes(&kv.Value)
+	kv.codeMetadata(c)
+}
+
+// CodeWithCopiedValue is Code, but a decoded Value does not alias the input.
+func (kv *KeyValue) CodeWithCopiedValue(c *codec.Codec) {
+	c.CodeString(&kv.Key)
+	c.CodeCopiedBytes(&kv.Value)
+	kv.codeMetadata(c)
+}
+
+func (kv *KeyValue) codeMetadata(c *codec.Codec) {
 	codec.CodeInt(c, &kv.CreateRevision)
 	codec.CodeInt(c, &kv.ModRevision)
 	codec.CodeInt(c, &kv.Version)

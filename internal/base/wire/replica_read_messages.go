@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -90,9 +89,7 @@ func (m *ReplicaRead) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Outcome)
 	codec.CodeInt(c, &m.Closed)
 	// An unread response would otherwise retain the values of the whole reply, but be charged only for its own.
-	if m.KeyValue.Code(c); c.IsDecoding() {
-		m.KeyValue.Value = bytes.Clone(m.KeyValue.Value)
-	}
+	m.KeyValue.CodeWithCopiedValue(c)
 }
 
 // ReplicaReadReply answers some keys of a ReplicaReadRequest.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 )
@@ -75,18 +74,18 @@ func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
 	return data[:end], nil
 }
 
-// decodeFrames appends the messages of whole frames to events. Each aliases a copy of its own frame, so that it retains
-// no other. With isOwnBuffer, frames is a single one that needs no copy.
+// decodeFrames appends the messages of whole frames to events. Each aliases at most a copy of its own frame, so that it
+// retains no other. With isOwnBuffer, frames is a single one that needs no copy.
 func decodeFrames(events []event, source *connection, frames []byte, isOwnBuffer bool) ([]event, error) {
+	decode := codec.DecodeBorrowed
+	if isOwnBuffer {
+		decode = codec.Decode
+	}
 	for len(frames) > 0 {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(frames))
 		if end > frameHeaderSize {
-			body := frames[frameHeaderSize:end]
-			if !isOwnBuffer {
-				body = slices.Clone(body)
-			}
 			events = append(events, event{source: source})
-			if err := codec.Decode(body, &events[len(events)-1].envelope); err != nil {
+			if err := decode(frames[frameHeaderSize:end], &events[len(events)-1].envelope); err != nil {
 				return nil, err
 			}
 		}
