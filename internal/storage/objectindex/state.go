@@ -15,7 +15,8 @@
 // the revisions from Index.CompleteRevision on.
 //
 // The stored bytes depend only on the sequence of calls: a previous value that is not cached, or that is damaged
-// on one replica, is replaced by the term record. journal/object-indexes.md has the alternatives.
+// on one replica, is replaced by the term record. An entry that is altered in the memory of one replica is an exception,
+// which the comparison of the replicas repairs. journal/object-indexes.md has the alternatives.
 //
 // A Writer is not safe for concurrent use. Any number of Cursors may run beside it, each on its own view.
 package objectindex
@@ -42,6 +43,9 @@ type Index struct {
 
 	// apiVersions only grows.
 	apiVersions []string
+	// hasAlteredValue is set once RecordChange has given unknownTerm to a value that failed its checksum. The repair
+	// of that value leaves its term, so only the term records are valid from then on.
+	hasAlteredValue bool
 	// purgeSpan contains the keys that ClearSpan has left with open entries. Those are deleted in purgePassCount passes
 	// over all entries, of which the first continues at purgeCursor.
 	purgeSpan      keyspace.Span
@@ -56,6 +60,7 @@ func (x *Index) Code(c *codec.Codec) {
 	c.CodeString(&x.BackfillCursor)
 	codec.CodeInt(c, &x.CompleteRevision)
 	codec.CodeList(c, &x.apiVersions, func(apiVersion *string, c *codec.Codec) { c.CodeString(apiVersion) })
+	c.CodeBool(&x.hasAlteredValue)
 	c.CodeSpan(&x.purgeSpan)
 	codec.CodeInt(c, &x.purgePassCount)
 	c.CodeString(&x.purgeCursor)

@@ -128,7 +128,7 @@ func (w *Writer) RecordChange(current, previous *domain.KeyValue) (err error) {
 		var before, after optionalTerm
 		switch {
 		case !previous.IsLive():
-		case isVerified(previous, &previousView) && (index.IsComplete() || failpoint.IsEnabled("backfill-misses-updated-key")):
+		case !index.hasAlteredValue && isVerified(previous, &previousView) && (index.IsComplete() || failpoint.IsEnabled("backfill-misses-updated-key")):
 			before = optionalTerm{index.findTerm(index.ComputeDigest(&previousView)), true}
 		default: // The value is omitted or may be damaged, or the backfill may not have reached it.
 			if before, err = w.readTerm(index.ID, current.Key); err != nil {
@@ -137,6 +137,9 @@ func (w *Writer) RecordChange(current, previous *domain.KeyValue) (err error) {
 		}
 		if current.IsLive() {
 			after = optionalTerm{w.createTerm(position, index.ComputeDigest(&currentView)), true}
+		}
+		if current.IsLive() && !index.hasAlteredValue && !isIntact(current, &currentView) {
+			w.updateIndex(position).hasAlteredValue = true
 		}
 		if before != after {
 			w.closeEntry(index.ID, current.Key, before, current.ModRevision)
@@ -148,7 +151,12 @@ func (w *Writer) RecordChange(current, previous *domain.KeyValue) (err error) {
 
 // isVerified reports whether version has a Value that passes its checksum. view is that of the Value.
 func isVerified(version *domain.KeyValue, view *kubeobject.View) bool {
-	return len(version.Value) > 0 && !payload.LacksChecksum(version.Value) && (len(view.APIVersion) > 0 || payload.IsIntact(version.Key, version.Value))
+	return len(version.Value) > 0 && !payload.LacksChecksum(version.Value) && isIntact(version, view)
+}
+
+// isIntact is payload.IsIntact, which a view that is not opaque has already checked.
+func isIntact(version *domain.KeyValue, view *kubeobject.View) bool {
+	return len(view.APIVersion) > 0 || payload.IsIntact(version.Key, version.Value)
 }
 
 // createTerm is Index.findTerm, but adds a new apiVersion to the index at position.
