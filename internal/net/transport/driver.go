@@ -54,9 +54,9 @@ type Options struct {
 	TotalQueueSize int
 	// IdleTimeout is the time without a message after which a connection closes. Zero selects 15 s.
 	IdleTimeout time.Duration
-	// WritesInParallel moves the writes of a batch with MinParallelWriteCount packets off the loop. That costs
+	// UsesParallelIO runs the socket calls of batches with MinParallelPacketCount packets beside the loop. That costs
 	// slightly more CPU, so it suits a node whose loop limits the cluster: a coordinator without another role.
-	WritesInParallel bool
+	UsesParallelIO bool
 	// ThrottleTransfer, if set, receives the size of each read's frames, and may delay the next read.
 	ThrottleTransfer func(size int)
 	// ServerTLS and GetClientTLS are both nil for plain TCP.

@@ -169,7 +169,7 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 // flushLinks ends a batch. It writes each link that has a due message, along with its deferred ones.
 func (d *Driver) flushLinks() {
 	isPaced, tickCount := d.Loop.GetTickInterval() > 0, d.Loop.GetTickCount()
-	postponesWrites := d.options.WritesInParallel && len(d.dirtyLinks) >= MinParallelWriteCount
+	postponesWrites := d.options.UsesParallelIO && len(d.dirtyLinks) >= MinParallelPacketCount
 	d.dirtyLinks = slices.DeleteFunc(d.dirtyLinks, func(l *link) bool {
 		if l.isDirty = isPaced && l.dueTick > tickCount; !l.isDirty {
 			d.flushLink(l, postponesWrites)

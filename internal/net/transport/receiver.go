@@ -140,6 +140,10 @@ func (r *receiver) readConnection(c *connection) {
 func (r *receiver) submitEvents() {
 	d := r.driver
 	isOwner := d.mailbox.addEvents(r.size, r.events...) || d.mailbox.poll(d.GetTime())
+	if isOwner && d.options.UsesParallelIO && len(r.events) >= MinParallelPacketCount {
+		d.wake <- struct{}{}
+		isOwner = false
+	}
 	clear(r.events)
 	r.events, r.size = r.events[:0], 0
 	d.finishReading(isOwner, &r.throttle)

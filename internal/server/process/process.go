@@ -161,7 +161,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
 	self := p.options.File.FindNode(p.options.ID)
-	transportOptions.WritesInParallel = !self.HasRole(cluster.RoleStorage) && !self.HasRole(cluster.RoleGateway)
+	transportOptions.UsesParallelIO = !self.HasRole(cluster.RoleStorage) && !self.HasRole(cluster.RoleGateway)
 	if loaded.peer != nil {
 		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.AuthorizePeer), loaded.peer.NewPeerDialConfig
 	}

@@ -80,6 +80,8 @@ type process struct {
 	wakeTime, busyTime time.Duration
 	// writerBusyTime is the end of the parallel writes, for which the model has one thread.
 	writerBusyTime time.Duration
+	// unchargedReadCount is the number of packets that the current batch has received.
+	unchargedReadCount int
 }
 
 func (p *process) GetTime() time.Duration         { return p.cluster.world.GetTime() }
@@ -175,12 +177,13 @@ func (p *process) runBatch() {
 	}
 	deadline, hasDeadline := p.loop.FinishBatch()
 	elapsed := time.Since(startTime)
+	p.chargeReads()
 	p.counters.maxBatchDuration = max(p.counters.maxBatchDuration, elapsed)
 	if p.counters.protocolDuration += elapsed; p.cluster.options.ChargesCoordinators && p.record.HasRole(cluster.RoleCoordinator) {
 		p.busyTime += elapsed
 	}
 	isPaced, tickCount := p.loop.GetTickInterval() > 0, p.loop.GetTickCount()
-	isParallel := p.record.HasRole(cluster.RoleCoordinator) && len(p.dirtyLinks) >= transport.MinParallelWriteCount
+	isParallel := p.usesParallelIO(len(p.dirtyLinks))
 	if isParallel {
 		p.chargeSocketCall(handoffCost + postponeCost*time.Duration(len(p.dirtyLinks)))
 	}
@@ -201,6 +204,20 @@ func (p *process) runBatch() {
 func (p *process) chargeSocketCall(cost time.Duration) {
 	p.busyTime += cost
 	p.counters.socketDuration += cost
+}
+
+func (p *process) usesParallelIO(packetCount int) bool {
+	return packetCount >= transport.MinParallelPacketCount && p.record.HasRole(cluster.RoleCoordinator)
+}
+
+// chargeReads delays the batch by its reads even if they are parallel, although the receiver may have made some during the previous batch.
+func (p *process) chargeReads() {
+	cost := receiveCost * time.Duration(p.unchargedReadCount)
+	if p.usesParallelIO(p.unchargedReadCount) {
+		p.busyTime, p.counters.readerDuration, cost = p.busyTime+cost, p.counters.readerDuration+cost, handoffCost
+	}
+	p.chargeSocketCall(cost)
+	p.unchargedReadCount = 0
 }
 
 // chargeWrite returns the time at which the packet leaves.
@@ -237,7 +254,7 @@ func (p *process) flushLink(l *link, isParallel bool) {
 
 func (p *process) receivePacket(sender *process, clusterID uint64, frames [][]byte) {
 	if sender != p {
-		p.chargeSocketCall(receiveCost)
+		p.unchargedReadCount++
 	}
 	for _, frame := range frames {
 		var envelope wire.Envelope

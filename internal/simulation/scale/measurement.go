@@ -24,8 +24,8 @@ type counters struct {
 	packetCount, byteCount int
 	peers                  map[domain.NodeID]struct{}
 	maxBatchDuration       time.Duration
-	// maxBatchDuration and protocolDuration are real time, and the others are simulated time: of the loop, and of the parallel writes.
-	protocolDuration, socketDuration, writerDuration time.Duration
+	// maxBatchDuration and protocolDuration are real time, and the others are simulated time: of the loop, and of the parallel reads and writes.
+	protocolDuration, socketDuration, readerDuration, writerDuration time.Duration
 }
 
 func (c *counters) countPacket(peer domain.NodeID) {
@@ -91,8 +91,8 @@ type RoleCosts struct {
 	ProtocolCores float64
 	// MaxLoopUtilization is the highest fraction of the time that one node has spent in socket calls and protocol code.
 	MaxLoopUtilization float64
-	// MaxWriterUtilization is the same for the writes that run beside the loop.
-	MaxWriterUtilization float64
+	// MaxReaderUtilization and MaxWriterUtilization are the same for the socket calls that run beside the loop.
+	MaxReaderUtilization, MaxWriterUtilization float64
 	// MaxBatchDuration is the longest real time of the protocol code in one batch.
 	MaxBatchDuration time.Duration
 	// TickCounts is the number of nodes by their current tick interval.
@@ -143,6 +143,7 @@ func (c *Cluster) computeCosts(role cluster.Role, seconds float64) RoleCosts {
 		costs.ByteRate += float64(p.counters.byteCount) / seconds
 		costs.ProtocolCores += p.counters.protocolDuration.Seconds() / seconds
 		costs.MaxLoopUtilization = max(costs.MaxLoopUtilization, (p.counters.protocolDuration+p.counters.socketDuration).Seconds()/seconds)
+		costs.MaxReaderUtilization = max(costs.MaxReaderUtilization, p.counters.readerDuration.Seconds()/seconds)
 		costs.MaxWriterUtilization = max(costs.MaxWriterUtilization, p.counters.writerDuration.Seconds()/seconds)
 		costs.MaxBatchDuration = max(costs.MaxBatchDuration, p.counters.maxBatchDuration)
 		costs.MaxPeerCount = max(costs.MaxPeerCount, len(p.counters.peers))
@@ -162,8 +163,8 @@ func (m *Measurement) Print(output io.Writer) {
 		costs := m.Roles[role]
 		nodeCount := float64(max(costs.NodeCount, 1))
 		packetRate, protocolCores = packetRate+costs.PacketRate, protocolCores+costs.ProtocolCores
-		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_loop_utilization=%.3f max_writer_utilization=%.3f max_batch=%v max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
-			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxWriterUtilization,
+		fmt.Fprintf(output, "  %v x%d: packets/s=%.1f kB/s=%.1f protocol_cores=%.4f max_utilization=(loop %.3f, reader %.3f, writer %.3f) max_batch=%v max_peers=%d ticks=%v\n   ", role, costs.NodeCount,
+			costs.PacketRate/nodeCount, costs.ByteRate/nodeCount/1000, costs.ProtocolCores/nodeCount, costs.MaxLoopUtilization, costs.MaxReaderUtilization, costs.MaxWriterUtilization,
 			costs.MaxBatchDuration.Round(10*time.Microsecond), costs.MaxPeerCount, costs.TickCounts)
 		kinds := slices.Sorted(maps.Keys(costs.MessageRates))
 		slices.SortStableFunc(kinds, func(a, b string) int { return cmp.Compare(costs.MessageRates[b], costs.MessageRates[a]) })

@@ -15,8 +15,8 @@ import (
 )
 
 // startServerWithClients returns node 1, and clients that are connected to it.
-func startServerWithClients(t testing.TB, clientCount int, writesInParallel bool) (server *testNode, clients []*testNode) {
-	server = startNode(t, 1, "", func(options *Options) { options.WritesInParallel = writesInParallel })
+func startServerWithClients(t testing.TB, clientCount int, usesParallelIO bool) (server *testNode, clients []*testNode) {
+	server = startNode(t, 1, "", func(options *Options) { options.UsesParallelIO = usesParallelIO })
 	for id := range domain.NodeID(clientCount) {
 		clients = append(clients, startNode(t, id+2, server.address))
 		clients[id].requireEcho(t, 1)
@@ -26,7 +26,7 @@ func startServerWithClients(t testing.TB, clientCount int, writesInParallel bool
 
 func TestParallelWritesKeepTheOrderOfMessages(t *testing.T) {
 	const messageCount = 300
-	server, clients := startServerWithClients(t, 2*MinParallelWriteCount, true)
+	server, clients := startServerWithClients(t, 2*MinParallelPacketCount, true)
 	var pending sync.WaitGroup
 	pending.Add(len(clients) * messageCount)
 	for _, client := range clients {
@@ -53,9 +53,9 @@ func TestParallelWritesKeepTheOrderOfMessages(t *testing.T) {
 
 // BenchmarkManyClients measures one loop that answers 300 nodes, each with one open call. The clients need about 16 cores.
 func BenchmarkManyClients(b *testing.B) {
-	for _, writesInParallel := range []bool{false, true} {
-		b.Run(fmt.Sprint("parallel=", writesInParallel), func(b *testing.B) {
-			_, clients := startServerWithClients(b, 300, writesInParallel)
+	for _, usesParallelIO := range []bool{false, true} {
+		b.Run(fmt.Sprint("parallel=", usesParallelIO), func(b *testing.B) {
+			_, clients := startServerWithClients(b, 300, usesParallelIO)
 			var startedCount atomic.Int64
 			var pending sync.WaitGroup
 			pending.Add(len(clients))
