@@ -71,9 +71,11 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	if contact.Report.LacksSequencer {
 		cost += costNoSequencer
 	}
-	for _, other := range state.Shards {
-		if shard.ID == domain.CatalogShard && lacksMajority(other, contact.Report.UnreachablePeers) {
-			cost += costUnreachableShard
+	if shard.ID == domain.CatalogShard {
+		for _, other := range state.Shards {
+			if lacksMajority(other, contact.Report.UnreachablePeers) {
+				cost += costUnreachableShard
+			}
 		}
 	}
 	if c.getCandidate(node).detector.SlowResource != "" {

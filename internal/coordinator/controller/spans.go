@@ -141,6 +141,9 @@ func (c *spanController) findAwaitedShards(state *cluster.State) map[domain.Shar
 func (c *spanController) abortObsoleteMoves(task *eventloop.Task) {
 	state := c.View.GetState()
 	moves, routing := listCopyingMoves(state), state.Routing
+	if len(moves) == 0 {
+		return
+	}
 	for _, move := range moves {
 		routing = routing.Assign(move.Span, move.Destination)
 	}
