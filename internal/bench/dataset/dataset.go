@@ -104,6 +104,7 @@ func New(config Config) (*Dataset, error) {
 	for index, definition := range getTypeDefinitions() {
 		d.addType(definition, max(2, int(math.Round(fractions[index]*float64(config.ObjectCount)))))
 	}
+	getCorpus() // It takes 55 ms, which would otherwise delay the first responses of a load.
 	return d, nil
 }
 
