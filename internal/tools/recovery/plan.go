@@ -271,6 +271,7 @@ func (p *planner) initializeState(reports []Report, base domain.Revision) {
 }
 
 // selectFormatVersion keeps the active version, so that the nodes can still go back to the release before an upgrade.
+// A coordinator cannot if the plan has cluster.State.NeedsFloor, because v0.5.0 opens the first epoch without that floor.
 func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 	version := p.previous.FormatVersion
 	for _, report := range reports {
