@@ -191,7 +191,7 @@ func injectMissedMove(s *simulation, task *eventloop.Task) bool {
 		return to == staleGateway.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
 	})()
 	s.startMove(segment, s.drawDataShard().ID, false)
-	for deadline := task.Loop.GetTime() + time.Second; s.getState().Routing.FindRoute(key).Shard == source; task.Sleep(time.Millisecond) {
+	for deadline := task.Loop.GetTime() + maxDelay; s.getState().Routing.FindRoute(key).Shard == source; task.Sleep(time.Millisecond) {
 		if task.Loop.GetTime() > deadline {
 			return false
 		}
