@@ -1,7 +1,7 @@
 // Package continuous writes a cluster's changes and periodic bases to an archive.
 //
 // The command keeps no state of its own: each session continues from the archive's last segment. A session has four
-// goroutines, which share only a progress value:
+// concurrent parts, which share only the sampler and a progress value:
 //
 //   - The sampler reads the cluster's revision every second, whatever the archive does.
 //   - The publisher reads the changes through the last sample from all shards, and creates the next segment. While the
@@ -85,9 +85,8 @@ type session struct {
 	cluster  *transfer.Cluster
 	sampler  *sampler
 	progress *progress
-	// The remaining fields belong to the publisher. last is the header of the last segment, and lastDigest its digest.
-	last         archive.Header
-	lastDigest   []byte
+	// The remaining fields belong to the publisher. last is the last published segment.
+	last         link
 	hasPublished bool
 }
 
@@ -106,7 +105,7 @@ func (s *session) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.sampler, s.progress = newSampler(s.cluster), newProgress(s.last)
+	s.sampler, s.progress = newSampler(s.cluster), newProgress(s.last.Header)
 	if isFollowing {
 		s.ReportMessage("continuing backup %x after revision %d", s.last.ArchiveID, s.last.Through)
 		s.sampler.addPastMarks(ctx, s.last.GetLastMark().Time)
@@ -138,7 +137,7 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 		if err != nil {
 			return false, fmt.Errorf("read the last segment of %q: %w", s.Archive.Store, err)
 		} else if head == nil {
-			s.last = archive.Header{ArchiveID: rand.Uint64()>>11 | 1}
+			s.last.ArchiveID = rand.Uint64()>>11 | 1
 			return false, nil
 		}
 		state := s.cluster.GetState()
@@ -153,7 +152,7 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 		} else if len(added) > 0 {
 			continue
 		}
-		s.last, s.lastDigest = head.Header, head.Digest
+		s.last = link{head.Header, head.Digest}
 		switch s.last.Sequence = lastSequence; {
 		case head.Sequence != lastSequence:
 			s.ReportMessage("warning: the segments after revision %d are damaged; taking a new base", head.Through)
@@ -165,83 +164,4 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 		return false, nil
 	}
 	return false, archive.ErrOtherWriter
-}
-
-// publishSegments returns nil once it has published the sampler's last mark.
-func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
-	for ; ; isFollowing = false {
-		if !isFollowing {
-			if err := s.startChain(ctx); err != nil {
-				return err
-			}
-		}
-		if err := s.followChanges(ctx); !errors.Is(err, transfer.ErrHistoryGap) {
-			return err
-		}
-		s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
-		if err := backoff.Sleep(ctx, retryDelay); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *session) startChain(ctx context.Context) error {
-	mark, err := s.sampler.restartMarks(ctx)
-	if err != nil {
-		return err
-	}
-	s.last.StartSequence = s.last.Sequence + 1
-	return s.publishSegment(ctx, &archive.Segment{Header: archive.Header{After: mark.Revision, Through: mark.Revision, Marks: []archive.Mark{mark}}})
-}
-
-func (s *session) followChanges(ctx context.Context) error {
-	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, taken: s.last.Through, merged: s.last.Through}
-	for {
-		target, isOpen, err := s.sampler.waitForMark(ctx)
-		if err != nil || !isOpen {
-			return err
-		}
-		segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, target.Revision)
-		if err != nil {
-			return err
-		}
-		segment.Marks = slices.Concat([]archive.Mark{s.last.GetLastMark()}, s.sampler.takeMarks(s.last.Through, segment.Through))
-		if segment.Through == s.last.Through {
-			segment.Hidden = s.last.Hidden
-		}
-		if err := s.publishSegment(ctx, segment); err != nil {
-			return err
-		}
-	}
-}
-
-// publishSegment completes the header of segment. It repeats a failed upload, unless that is the session's first.
-func (s *session) publishSegment(ctx context.Context, segment *archive.Segment) error {
-	state := s.sampler.getState()
-	segment.ArchiveID, segment.ClusterID, segment.Ceiling = s.last.ArchiveID, state.ClusterID, max(state.Sequencer.Ceiling, segment.Through)
-	segment.Sequence, segment.StartSequence, segment.PreviousDigest, segment.WriteTime = s.last.Sequence+1, s.last.StartSequence, s.lastDigest, time.Now().UTC()
-	segment.BaseByteCount, segment.AddedByteCount = s.progress.addBytes(int64(archive.CountBytes(segment.Changes)))
-	upload, err := s.Archive.PrepareUpload(segment)
-	if err != nil {
-		return err
-	}
-	if err = upload.Publish(ctx); err == nil && !s.hasPublished {
-		err = upload.CheckExclusion(ctx)
-	}
-	if err != nil && s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) && ctx.Err() == nil {
-		s.ReportMessage("warning: %v; retrying", err)
-		for err != nil && !errors.Is(err, archive.ErrOtherWriter) && backoff.Sleep(ctx, retryDelay) == nil {
-			err = upload.Publish(ctx)
-		}
-		if err == nil {
-			s.ReportMessage("the location accepts segments again")
-			s.progress.requestCheck()
-		}
-	}
-	if err != nil {
-		return err
-	}
-	s.last, s.lastDigest, s.hasPublished = segment.Header, segment.Digest, true
-	s.progress.setPublished(segment.Header)
-	return nil
 }

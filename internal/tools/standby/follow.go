@@ -46,8 +46,10 @@ func Follow(ctx context.Context, options Options) error {
 		case f.ingestID == 0 || errors.Is(err, errReplaced):
 			return err
 		case err != nil:
-			f.retryDelay = min(max(2*f.retryDelay, pollInterval), maxRetryDelay)
-			f.Reporter.ReportMessage("warning: %v; retrying in %v", err, f.retryDelay)
+			// The first failure may be the end of a promotion, which the next session reports.
+			if f.retryDelay = min(max(2*f.retryDelay, pollInterval), maxRetryDelay); f.retryDelay > pollInterval {
+				f.Reporter.ReportMessage("warning: %v; retrying in %v", err, f.retryDelay)
+			}
 			_ = backoff.Sleep(ctx, f.retryDelay) // The next session reports the end of ctx.
 		}
 	}

@@ -1,0 +1,150 @@
+package continuous
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+)
+
+// link is a segment without its changes.
+type link struct {
+	archive.Header
+	digest []byte
+}
+
+// preparedSegment is ready for its publication.
+type preparedSegment struct {
+	link
+	upload archive.Upload
+}
+
+// publishSegments returns nil once it has published the sampler's last mark.
+func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
+	for ; ; isFollowing = false {
+		if !isFollowing {
+			if err := s.startChain(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.followChanges(ctx); !errors.Is(err, transfer.ErrHistoryGap) {
+			return err
+		}
+		s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
+		if err := backoff.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) startChain(ctx context.Context) error {
+	mark, err := s.sampler.restartMarks(ctx)
+	if err != nil {
+		return err
+	}
+	previous := s.last
+	previous.StartSequence = previous.Sequence + 1
+	prepared, err := s.prepareSegment(previous, &archive.Segment{Header: archive.Header{After: mark.Revision, Through: mark.Revision, Marks: []archive.Mark{mark}}})
+	if err != nil {
+		return err
+	}
+	return s.publishSegment(ctx, prepared)
+}
+
+// followChanges reads, encodes and uploads three successive segments at once, so that it catches up at the speed of the
+// slowest of those steps. A step that fails ends the earlier ones, and lets the later ones finish.
+func (s *session) followChanges(ctx context.Context) (err error) {
+	var readErr, encodeErr error
+	var steps sync.WaitGroup
+	start, collected, prepared := s.last, make(chan *archive.Segment), make(chan preparedSegment)
+	readContext, cancelRead := context.WithCancel(ctx)
+	steps.Go(func() {
+		defer close(collected)
+		readErr = s.collectSegments(readContext, start.Header, collected)
+	})
+	steps.Go(func() {
+		defer close(prepared)
+		defer cancelRead()
+		next := preparedSegment{link: start}
+		for segment := range collected {
+			if next, encodeErr = s.prepareSegment(next.link, segment); encodeErr != nil {
+				return
+			}
+			prepared <- next
+		}
+	})
+	for segment := range prepared {
+		if err == nil {
+			err = s.publishSegment(ctx, segment)
+		}
+		if err != nil {
+			cancelRead()
+		}
+	}
+	steps.Wait()
+	return cmp.Or(err, encodeErr, readErr)
+}
+
+// collectSegments sends the segments after previous, with only their changes, revisions and marks.
+func (s *session) collectSegments(ctx context.Context, previous archive.Header, output chan<- *archive.Segment) error {
+	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, taken: previous.Through, merged: previous.Through}
+	for {
+		target, isOpen, err := s.sampler.waitForMark(ctx)
+		if err != nil || !isOpen {
+			return err
+		}
+		segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, target.Revision)
+		if err != nil {
+			return err
+		}
+		segment.Marks = slices.Concat([]archive.Mark{previous.GetLastMark()}, s.sampler.takeMarks(previous.Through, segment.Through))
+		if segment.Through == previous.Through {
+			segment.Hidden = previous.Hidden
+		}
+		previous = segment.Header
+		select {
+		case output <- segment:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// prepareSegment completes the header of segment, and encodes it.
+func (s *session) prepareSegment(previous link, segment *archive.Segment) (preparedSegment, error) {
+	state := s.sampler.getState()
+	segment.ArchiveID, segment.ClusterID, segment.Ceiling = previous.ArchiveID, state.ClusterID, max(state.Sequencer.Ceiling, segment.Through)
+	segment.Sequence, segment.StartSequence, segment.PreviousDigest, segment.WriteTime = previous.Sequence+1, previous.StartSequence, previous.digest, time.Now().UTC()
+	segment.BaseByteCount, segment.AddedByteCount = s.progress.addBytes(int64(archive.CountBytes(segment.Changes)))
+	upload, err := s.Archive.PrepareUpload(segment)
+	return preparedSegment{link{segment.Header, segment.Digest}, upload}, err
+}
+
+// publishSegment repeats a failed upload, unless that is the session's first.
+func (s *session) publishSegment(ctx context.Context, segment preparedSegment) (err error) {
+	if err = segment.upload.Publish(ctx); err == nil && !s.hasPublished {
+		err = segment.upload.CheckExclusion(ctx)
+	}
+	if err != nil && s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) && ctx.Err() == nil {
+		s.ReportMessage("warning: %v; retrying", err)
+		for err != nil && !errors.Is(err, archive.ErrOtherWriter) && backoff.Sleep(ctx, retryDelay) == nil {
+			err = segment.upload.Publish(ctx)
+		}
+		if err == nil {
+			s.ReportMessage("the location accepts segments again")
+			s.progress.requestCheck()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.last, s.hasPublished = segment.link, true
+	s.progress.setPublished(segment.Header)
+	return nil
+}
