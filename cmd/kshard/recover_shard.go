@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -31,6 +33,7 @@ type shardRecovery struct {
 	source             *transfer.FillSource
 	cluster            *transfer.Cluster
 	allowsOtherCluster bool
+	backupRevision     domain.Revision
 }
 
 func newRecoverShardCommand() *cobra.Command {
@@ -54,11 +57,14 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 	command.Flags().BoolVar(&r.allowsOtherCluster, "allow-other-cluster", false, "accept a --backup with another cluster ID")
 	r.addAcceptFlag(command)
 	key := addKeyFlag(command)
+	command.Flags().Int64Var((*int64)(&r.backupRevision), "revision", 0, "take the state of a continuous --backup at this revision instead of its last one")
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("SHARD", arguments[0])
-		if err != nil {
+		if err = cmp.Or(err, checkRevisionFlag(command, r.backupRevision)); err != nil {
 			return err
+		} else if r.backupRevision != 0 && !command.Flags().Changed("backup") {
+			return errors.New("--revision needs --backup")
 		}
 		r.request.Shard = shards[0]
 		r.cluster, err = r.connectCluster(command.Context())
@@ -76,7 +82,7 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 
 func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, key *encryption.Key) (err error) {
 	// The confirmation covers the state, so each repetition must get the same one, also after the recovery has caused a gap.
-	r.file, err = openBackup(command, path, key, archive.Target{IsRepeatable: true})
+	r.file, err = openBackup(command, path, key, archive.Target{Revision: r.backupRevision, IsRepeatable: r.backupRevision == 0})
 	if err != nil {
 		return err
 	}

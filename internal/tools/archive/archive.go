@@ -98,13 +98,27 @@ func (a Archive) ReadSegment(ctx context.Context, sequence uint64) (*Segment, er
 	return segment, nil
 }
 
+// FindLastSequence returns the highest sequence number that a segment or a base has, and at least known.
+// A base proves that its segment has existed.
+func (a Archive) FindLastSequence(ctx context.Context, known uint64) (uint64, error) {
+	bases, err := a.ListBases(ctx)
+	if err != nil {
+		return 0, err
+	} else if len(bases) > 0 {
+		known = max(known, bases[len(bases)-1].Sequence)
+	}
+	sequences, err := a.ListSegments(ctx, known)
+	return slices.Max(append(sequences, known)), err
+}
+
 // FindHead returns the highest sequence number, which is zero in an empty archive, and the last intact segment.
 func (a Archive) FindHead(ctx context.Context) (lastSequence uint64, head *Segment, err error) {
 	const maxSkippedCount = 64
 	bases, err := a.ListBases(ctx)
 	var sequences []uint64
 	if err == nil && len(bases) > 0 {
-		sequences, err = a.ListSegments(ctx, bases[len(bases)-1].Sequence-min(bases[len(bases)-1].Sequence, maxSkippedCount))
+		lastSequence = bases[len(bases)-1].Sequence
+		sequences, err = a.ListSegments(ctx, lastSequence-min(lastSequence, maxSkippedCount))
 	}
 	if err == nil && len(sequences) == 0 {
 		sequences, err = a.ListSegments(ctx, 0)
@@ -115,7 +129,7 @@ func (a Archive) FindHead(ctx context.Context) (lastSequence uint64, head *Segme
 	damage := fmt.Errorf("%w: it has a base, but no log", backup.ErrDamaged)
 	for index, sequence := range slices.Backward(sequences[max(len(sequences)-maxSkippedCount, 0):]) {
 		if head, err = a.ReadSegment(ctx, sequence); !IsDamage(err) {
-			return sequences[len(sequences)-1], head, err
+			return max(lastSequence, sequences[len(sequences)-1]), head, err
 		} else if index == min(len(sequences), maxSkippedCount)-1 {
 			damage = err
 		}

@@ -193,3 +193,19 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestBaseShowsThatTheEndOfTheLogIsMissing(t *testing.T) {
+	m := newModel(t, 1, nil)
+	m.addSegments(2)
+	intact := m.last
+	m.addSegments(2)
+	m.addBase()
+	for sequence := intact.Sequence + 1; sequence <= m.last.Sequence; sequence++ {
+		require.NoError(t, os.Remove(filepath.Join(m.root, getSegmentName(sequence))))
+	}
+	_, err := m.restoreState(Target{})
+	require.ErrorContains(t, err, fmt.Sprintf("--revision %d", intact.Through))
+	lastSequence, head, err := m.FindHead(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []uint64{m.last.Sequence, intact.Sequence}, []uint64{lastSequence, head.Sequence})
+}

@@ -61,7 +61,7 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 	if err != nil {
 		return nil, start, err
 	}
-	sequences, err := a.ListSegments(ctx, base.Sequence)
+	lastSequence, err := a.FindLastSequence(ctx, base.Sequence)
 	if err != nil {
 		return nil, start, err
 	}
@@ -69,7 +69,7 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 	defer changes.close()
 	a.ReportMessage("reading the changes after the base at %v", start)
 	earliest := start
-	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, slices.Max(append(sequences, base.Sequence)), func(batch Batch) error {
+	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, lastSequence, func(batch Batch) error {
 		if batch.Destination.Revision > earliest.Revision {
 			earliest = batch.Destination
 		}

@@ -48,6 +48,18 @@ func (p Point) checkSuccessor(segment *Segment) (err error) {
 	return fmt.Errorf("object %s: %w", getSegmentName(segment.Sequence), err)
 }
 
+// CheckPoint fails unless the archive has the segment that ends at point.
+func (a Archive) CheckPoint(ctx context.Context, point Point) error {
+	segment, err := a.ReadSegment(ctx, point.Sequence)
+	if err == nil && (segment.ArchiveID != point.ArchiveID || segment.Through != point.Revision) {
+		err = newDamageError("object %s belongs to another continuous backup", getSegmentName(point.Sequence))
+	}
+	if err != nil {
+		return fmt.Errorf("%q does not have the backup %x through %v: %w", a.Store, point.ArchiveID, point, err)
+	}
+	return nil
+}
+
 // Target selects the last state at or before Revision or Time, of which at most one is set. Without both, it selects the end of the log.
 type Target struct {
 	Revision domain.Revision

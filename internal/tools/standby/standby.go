@@ -70,13 +70,15 @@ func (r *replayer) advanceRecord(ctx context.Context, limit cluster.ArchivePosit
 	return err
 }
 
-// replayToEnd stores all segments, and fails if one before the last is missing.
+// replayToEnd stores all segments. It fails if one before the last is missing, or if the location is not that of the standby's archive.
 func (r *replayer) replayToEnd(ctx context.Context) error {
-	sequences, err := r.Archive.ListSegments(ctx, r.position.Sequence)
+	lastSequence, err := r.Archive.FindLastSequence(ctx, r.position.Sequence)
 	if err != nil {
 		return err
+	} else if lastSequence == r.position.Sequence {
+		return r.Archive.CheckPoint(ctx, r.position)
 	}
-	return r.replaySegments(ctx, slices.Max(append(sequences, 0)))
+	return r.replaySegments(ctx, lastSequence)
 }
 
 // replayUntilAbsent needs no listing, but takes the first missing segment for the end.
