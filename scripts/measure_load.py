@@ -12,6 +12,7 @@ import mmap
 import multiprocessing
 import os
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -226,9 +227,10 @@ class Cluster:
         report_path, log_path = report_directory / f"{scenario}.json", report_directory / f"{scenario}.log"
         variables = {"ENDPOINTS": self.endpoints, "DATA_DIRECTORY": str(self.data_directory), "SCENARIO": scenario}
         samples, companion = [], None
-        with report_path.open("w") as output, log_path.open("w") as log:
+        with report_path.open("w") as output, log_path.open("w") as log, contextlib.ExitStack() as cleanup:
             # The history stays in memory, because on the cluster's disk it would delay each fsync.
             process = subprocess.Popen(command, stdout=output, stderr=log, env=os.environ | {"TMPDIR": "/dev/shm"})
+            cleanup.callback(process.kill)
             while process.poll() is None:
                 samples.append(take_cpu_sample(parse_cpu_list(options.server_cpus), nodes))
                 if options.during and not companion and "starting the load" in log_path.read_text():
@@ -246,6 +248,7 @@ class Cluster:
 def main() -> int:
     options = parse_arguments()
     touch_memory(options.objects * TOUCHED_BYTES_PER_OBJECT)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The exception stops the child processes.
     with tempfile.TemporaryDirectory(prefix="kshard-measure-") as temporary_directory:
         data_directory = options.data_dir or Path(temporary_directory, "data")
         report_directory = options.report_dir or Path(temporary_directory)
