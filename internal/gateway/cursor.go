@@ -16,6 +16,8 @@ const (
 	// that follows the list.
 	maxCursorRetention = time.Minute
 	maxCursorCount     = 4096
+	// Lists are concurrent if their responses are less than concurrentListWindow apart.
+	concurrentListWindow = 500 * time.Millisecond
 	// maxCursorsPerKey bounds the search for the cursor of a page.
 	maxCursorsPerKey = 16
 	// getListRate exceeds the speed of a list by at most maxMeasuredSpeedup, or by maxEstimatedSpeedup if it has to
@@ -51,6 +53,8 @@ type cursorTable struct {
 	// latest has had the last latestCount responses of the lists that prefetch.
 	latest      *cursor
 	latestCount int
+	// latestTime is that of the last of them. Until concurrencyEnd, several such lists are under way.
+	latestTime, concurrencyEnd time.Duration
 }
 
 // recordResponse runs when r has sent its last chunk, which ends with lastKey.
@@ -72,10 +76,18 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 	if c.servedCount < int64(t.loop.Tuning.Lists.MinConsecutivePages)*r.readCount {
 		return
 	}
+	now := t.loop.GetTime()
 	if t.latest != c {
+		if t.latest != nil && now-t.latestTime < concurrentListWindow {
+			t.concurrencyEnd = now + concurrentListWindow
+		}
 		t.latest, t.latestCount = c, 0
 	}
-	t.latestCount++
+	t.latestCount, t.latestTime = t.latestCount+1, now
+	// Among other lists, a guess of the client's rotation wastes more than it saves if the replica reads ahead anyway.
+	if now < t.concurrencyEnd && r.fitsSingleScan() && slices.Max(c.prefetcher.strides) > 1 {
+		return
+	}
 	c.prefetcher.startPages(r, lastKey, t.latestCount >= len(c.prefetcher.strides)/2)
 }
 

@@ -16,9 +16,13 @@ func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 // isSingleScan reports whether the list is a later page that one scan can read and count. Its replica has then read
 // it ahead, whichever gateway served the page before.
 func (r *listReader) isSingleScan() bool {
-	g, limit := r.gateway, r.getLimit()
-	return r.isPinned() && !r.isPrefetched && !r.isBulk && limit > g.loop.Tuning.Lists.SmallKeyCount && limit <= g.loop.Tuning.Lists.InitialSegmentKeyCount &&
-		limit*r.keyBytes <= g.admission.getReservation(classContinuation)/2
+	return r.isPinned() && !r.isPrefetched && !r.isBulk && r.fitsSingleScan()
+}
+
+func (r *listReader) fitsSingleScan() bool {
+	limit, thresholds := r.getLimit(), r.gateway.loop.Tuning.Lists
+	return limit > thresholds.SmallKeyCount && limit <= thresholds.InitialSegmentKeyCount &&
+		limit*r.keyBytes <= r.gateway.admission.getReservation(classContinuation)/2
 }
 
 // planFirstScan returns the class and the limit of the request that counts the first route. It

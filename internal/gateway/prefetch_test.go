@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
@@ -173,4 +174,19 @@ func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {
 	}
 	require.False(t, calls[len(calls)-1].isDone)
 	s.waitForLists(calls...)
+}
+
+func TestConcurrentListsThatRotateAreNotPrefetched(t *testing.T) {
+	const pageSize = 100
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	var scanCount int
+	for pageIndex := 0; pageIndex < 60; pageIndex += 2 + pageIndex%3 {
+		for _, revision := range []domain.Revision{syntheticRevision, syntheticRevision - 1} {
+			request := s.getSizedPageRequest(pageIndex, pageSize)
+			request.Revision, scanCount = revision, s.scanCount
+			s.measureList(request)
+			s.RunFor(20 * time.Millisecond)
+		}
+	}
+	require.Equal(t, 1, s.scanCount-scanCount, "the scans of the last page")
 }

@@ -30,7 +30,7 @@ const (
 	// nextPageTimeout is how long a page waits for its request.
 	nextPageTimeout = 2 * time.Second
 	// A node holds nextPagesPerSlot pages for each slot of its scanQueue.
-	nextPagesPerSlot = 4
+	nextPagesPerSlot = 8
 )
 
 // readNextPage starts to read the page that follows reply, if request is a whole page of a list.
