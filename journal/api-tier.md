@@ -1,0 +1,55 @@
+# An API server without a copy of the pods
+
+Even without its watch cache, kube-apiserver holds every pod, Secret, service account and node in internal informers: 7.7 KB for each pod, or 31 GB at 4M.
+[The manual](../docs/kshard-apiserver.md#measurements) has the current figures.
+
+## Listers
+
+`OptionalTokenGetter` gets the informer factory before those informers exist, so it registers its own, whose indexer reads the store.
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| Read the storage layer | The loopback client | Each read would be a second HTTP request, and an audit event. |
+| No cache of results | A short one | Upstream already caches a valid token for 10 s, and a cache would delay revocation further. |
+| Replace the informers of nodes and claims too | Only the three planned ones | Their number grows with the pods. Nodes stay with the alpha gate `DRANodeAllocatableResources`, under which admission lists them. |
+| `List` returns an item without metadata | An empty list | `ListAllByNamespace` ignores an error of the index and falls back to `List`, so PodSecurity would have reported no violations. |
+
+## The Node authorizer
+
+Its graph is private, and only the pod informer's handler writes to it. These designs were compared by calculation, and only the last was built.
+
+| Design | Problem |
+|---|---|
+| Read the node's pods in the request's namespace, for each request | Exact and without state. But 40,000 kubelets send about 20,000 such requests a second, and if a node's 100 pods share a namespace, each costs 8 ms: 160 cores. |
+| One watch for each node | It needs all shards of pods. When one fails, the server either trusts an old graph without bound, as upstream does, or denies all namespaces. |
+| The watch, and the read while the watch is not current | Chosen. A missing pod only removes permissions, so a grant from a partial graph is right. A denial from one carries an error. |
+
+A pod that is created again on another node reaches two watches in any order, so the graph counts holders and keeps the newest revision.
+`app.NewConfig` gives the authorizer to the admission plugins before it returns, so the program calls its four constructors itself. Otherwise a CEL policy would see an empty graph.
+
+## Hints
+
+Upstream's etcd client takes no interceptor, so a second etcd3 store on the shared client serves the lists that have a hint. Replacing the first one would have lost its metrics and traces.
+A custom resource's field can have a default that old values lack. Treating every absent field as a match would disable its index, so the server decodes one example for each depth of the path, and learns the defaults from upstream's own code.
+The import of the store's parser raises gRPC, etcd's client, Prometheus' client and `golang.org/x` above the versions that Kubernetes pins.
+
+## CPU
+
+Profiles on 3 shared CPUs, with 20,000 pods and `GOGC=100`, in percent of the server's samples:
+
+| Call | Marking | Other parts |
+|---|---|---|
+| Event of a node watch | 16 | Encoding 21, decoding 17, the scheduler 12, the feed 11 |
+| Get of a pod | 10 | The store's client 12, stack growth 9, decoding 7 |
+| Patch of a pod's status | 18 | Managed fields 17, the patch 11 |
+
+| `GOGC` | Idle, MiB | Get, ms | Patch, ms | Event, ms |
+|---|---|---|---|---|
+| 100 | 264 | 1.00 | 4.0 | 0.79 to 1.07 |
+| 200 | 321 | 0.67 | 3.0 | 0.75 to 0.97 |
+| 400 | 374 | 0.67 | 4.0 | 0.59 to 0.64 |
+
+Each row is one run on a busy host, so differences below a third are noise. The default is 200, because at 400 a heap of 90 MB grows past the target of 500 MB between collections.
+Most of the rest is upstream's request handling. Stored bytes are still decoded before they are served, since no proof of an identical response exists.
+
+Priority and fairness still prices an indexed list as a scan. By its source, it caps a list at 15% of the priority level's seats, which for kubelets is near the price of a cached list.
