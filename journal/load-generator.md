@@ -32,9 +32,25 @@ I expected about 10 µs everywhere. That holds only with full batches. Against e
 
 grpc-go servers send a PING after receiving data, to estimate bandwidth, and each acknowledgement was one more `write`. Letting it leave with the next frame gave the gain in the last row. The runs were not alternated. It also lowers the number of PINGs that the server handles, compared with real clients.
 
-Not tried: one epoll loop per core in place of two goroutines per connection. It would save the `read` that returns EAGAIN and the hand-off to the writer, but not the `write`, which is the largest item.
-
 Not measured: writes and watch deliveries at the full rates, since etcd on 5 cores reached only 6,500 writes/s (0.73 generator cores) and was run at 34,000 deliveries/s (0.52 cores).
+
+## Polling workers
+
+At the reference load over 4,800 connections, the generator took about as many cores as the cluster, 11, and stalled for up to 120 ms about every 20 s.
+A collection with the new client still takes 100 CPU-ms, mostly for the state of the connections, and the old one had two goroutines and a buffer for each besides.
+The checker runs after the load, so it was not the cause.
+
+| Change | Why | Its own effect |
+|---|---|---|
+| A few workers poll all sockets, and sleep 0.2 ms between passes while they are busy | No wake-up, hand-off or `read` that returns EAGAIN | 7.2 cores. The old generator was not run beside it. |
+| Pages are checked field by field as they arrive | A page of 15 MB would hold its worker for several milliseconds, and was copied once more | Not isolated |
+| Untouched ballast of 4 KiB for each request per second; a short sleep keeps its processor | A collection about every 15 s, and no wait for a processor during one | Scheduling lag at p99 in a storm fell from 3.1 and 4.9 to 2.05 ms, and socket lag from 10.7 to 4.4. The host also withheld 0.1 instead of 1 core. |
+| The script keeps the history in `/dev/shm` | It takes 16 MB/s, which shared a disk with the cluster's fsyncs | Not isolated |
+
+The socket lag is new. It charges each socket of a pass with the time from the previous poll to the end of that pass, so it is an upper bound. In the same run,
+an idle process on the generator's CPUs overslept by 1.3 ms or more for 1% of the time before the storm, and by 3.3 ms during it. That is the floor on that host.
+
+*A mistake:* at first a worker slept after each read of 128 KiB too, which would have limited one connection to about 300 MB/s.
 
 ## Failures
 

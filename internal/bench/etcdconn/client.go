@@ -64,7 +64,7 @@ func NewPool(options Options) (*Pool, error) {
 	}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.group.Go(pool.runTimeoutChecks)
-	for range max(1, processorCount*5/8) {
+	for range max(1, processorCount*3/4) {
 		worker, err := newWorker(pool)
 		if err != nil {
 			pool.Close()
