@@ -34,9 +34,15 @@ All but the chosen one were reasoned, not built.
 | Event, indexed | 9.8, 10.5, 12.8 | 7.7, 8.6, 11.3 | 16.1, 16.9, 23.7 | 1,072, 1,083, 1,607 |
 | 500,000 pods, cache of 64 MiB, no index (one run) | 10.0 | 19.6 | 10.8 | |
 | The same, indexed | 18.1 | 22.5 | 26.8 | 939 |
+| 4M events, cache of 64 MiB, files in memory, no index (one run) | 13.6 | 26.6 | 36.0 | |
+| The same, indexed | 20.1 | 32.5 | 89.7 | 3,237 |
 
 About half of `RecordChange` is the checksum and the decompression of the two values. A deletion costs six record operations, two of them at the next compaction.
 By calculation, the reference load (3,750 pod and 7,500 event writes/s, three replicas) gains at most 0.33 cores if every event is created and expires, beside 13.6 in all.
+With 4M events on one replica and almost none cached, it gains 1.4 cores, which is the limit of a tenth. Each deletion then reads a term record.
+
+`BenchmarkIndexes` in `test/lists` ran once with 40,000 pods, with the whole cluster and its client on 3 cores. A list of 100 pods took 3.1 ms at the median and 7.7 ms at p99.
+At a tenth of the reference rates, the storage nodes took 16.3 to 16.8 CPU-seconds in 12 s with the default indexes, and 16.1 to 16.4 without. It has not run with 4M pods.
 
 ## Wrong guesses
 
@@ -48,6 +54,7 @@ By calculation, the reference load (3,750 pod and 7,500 event writes/s, three re
 
 ## Limits
 
+- A value that is altered in the leader's entry gets the unknown term on all replicas, and its repair leaves that term. A review found that replicas then diverged, depending on their caches. Such an index now always reads its term records.
 - A value that is altered in a log entry in one replica's memory gets the unknown term there. Lists stay right. The repair of the value does not change the entry, so the comparison rebuilds that replica.
 - A backfill reserves no space in advance. Each step adds at most 1,024 keys, and none starts while the shard is nearly full.
 - A backfill waits for the repair of an altered value. If no replica has it intact, the index stays incomplete until the key is overwritten.
