@@ -31,6 +31,9 @@ const (
 	maxPingInterval     = time.Second
 	// maxPingedCount bounds the peers that are pinged in one tick, so that pings do not add to congestion.
 	maxPingedCount = 4
+	// A node with a disk pings at least 1/pingedLinkDivisor of its links in a tick. A coordinator loses the connections of all nodes
+	// when they join, and would otherwise report them as unreachable for half a minute. Gateways are too many for that rate.
+	pingedLinkDivisor = 30
 	// unreachableLatency is the latency from which the node reports a peer or the sequencer as unreachable.
 	unreachableLatency = 1500 * time.Millisecond
 	// relayCandidateCount is the number of further relays that each ping tries while none is fast.
@@ -70,6 +73,8 @@ type Prober struct {
 	links     []*link
 	state     *cluster.State
 	peerCount int
+	// pingedCount bounds the due links that are pinged in one tick.
+	pingedCount int
 	// isCoordinator is true while state lists the node as one. That may outlast its role.
 	isCoordinator bool
 	// sampleIndex is the link that pingNextPeer selected last.
@@ -132,9 +137,9 @@ func (p *Prober) runTick() {
 			p.loop.AbandonCalls(l.node)
 		}
 	}
-	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, maxPingedCount)
+	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, p.pingedCount)
 	if p.loop.GetTime() < p.surveyEnd && p.probesAllNodes() {
-		for _, l := range p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, maxPingedCount+1-len(due)) {
+		for _, l := range p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, max(maxPingedCount+1-len(due), 1)) {
 			l.isSurveyed, due = true, append(due, l)
 		}
 	}
@@ -208,7 +213,10 @@ func (p *Prober) updateLinks() {
 	for _, removed := range previous {
 		*removed.Peer = eventloop.Peer{}
 	}
-	p.peerCount = p.loop.GetPeerCount()
+	p.peerCount, p.pingedCount = p.loop.GetPeerCount(), maxPingedCount
+	if self := p.state.FindNode(p.loop.ID); self != nil && !self.HasRole(cluster.RoleGateway) {
+		p.pingedCount = max(maxPingedCount, len(p.links)/pingedLinkDivisor)
+	}
 }
 
 // pingPeer pings the direct path and, while that is slow or relayed, the paths through relays.

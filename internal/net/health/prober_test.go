@@ -80,3 +80,25 @@ func TestStorageNodePingsOnlyCoordinatorsRaftPeersAndCalledNodes(t *testing.T) {
 	require.True(t, recipients[20])
 	require.Zero(t, node.Loop.GetPath(20).Silence)
 }
+
+func TestCoordinatorOfALargeClusterSoonConfirmsAllLinksAfterADisconnect(t *testing.T) {
+	const nodeCount = 900
+	w, view := world.New(1), cluster.NewView()
+	t.Cleanup(w.Close)
+	state := &cluster.State{Version: 1, Nodes: []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleCoordinator}}}}
+	node := w.StartNode(1)
+	for id := domain.NodeID(2); id <= nodeCount; id++ {
+		state.Shards = append(state.Shards, cluster.Shard{ID: domain.ShardID(id), Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, id)}}})
+		w.StartNode(id)
+	}
+	view.Publish(state)
+	var prober *Prober
+	node.Run(func() {
+		prober = StartProber(node.Loop, view)
+		for id := domain.NodeID(2); id <= nodeCount; id++ {
+			node.Loop.DeliverDisconnect(id)
+		}
+	})
+	w.RunFor(5 * time.Second)
+	require.Empty(t, prober.ListUnreachablePeers())
+}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -53,9 +54,21 @@ func TestParallelWritesKeepTheOrderOfMessages(t *testing.T) {
 
 // BenchmarkManyClients measures one loop that answers 300 nodes, each with one open call. The clients need about 16 cores.
 func BenchmarkManyClients(b *testing.B) {
-	for _, usesParallelIO := range []bool{false, true} {
-		b.Run(fmt.Sprint("parallel=", usesParallelIO), func(b *testing.B) {
-			_, clients := startServerWithClients(b, 300, usesParallelIO)
+	const coordinatorWork = 8 * time.Microsecond
+	for _, test := range []struct {
+		usesParallelIO bool
+		work           time.Duration
+	}{{false, 0}, {true, 0}, {false, coordinatorWork}, {true, coordinatorWork}} {
+		b.Run(fmt.Sprint("parallel=", test.usesParallelIO, "/work=", test.work), func(b *testing.B) {
+			server, clients := startServerWithClients(b, 300, test.usesParallelIO)
+			server.runOnLoop(func() {
+				eventloop.Handle(server.Loop, func(caller eventloop.Caller, m *echoMessage) {
+					for startTime := time.Now(); time.Since(startTime) < test.work; {
+						continue
+					}
+					server.Loop.Reply(caller, m)
+				})
+			})
 			var startedCount atomic.Int64
 			var pending sync.WaitGroup
 			pending.Add(len(clients))
