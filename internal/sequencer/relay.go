@@ -82,7 +82,12 @@ func (c *Client) hasRelay() bool {
 	return c.usesRelays && len(c.members) > 0 && !slices.Contains(c.members, c.loop.ID)
 }
 
-func (c *Client) getRelayIndex() int { return (int(c.loop.ID) + c.relayOffset) % len(c.members) }
+// getRelayIndex shifts each run of relayRunLength IDs by one. IDs are often assigned to zones in turn, so
+// the nodes of one zone would otherwise share a third of the members.
+func (c *Client) getRelayIndex() int {
+	const relayRunLength = 32
+	return (int(c.loop.ID+c.loop.ID/relayRunLength) + c.relayOffset) % len(c.members)
+}
 
 // GetRelay returns the member through which the client currently allocates, or zero.
 func (c *Client) GetRelay() domain.NodeID {
