@@ -82,7 +82,13 @@ func TestCutBetweenTwoZonesCausesOneShortStallAndNoElection(t *testing.T) {
 }
 
 func TestLeadersStayWhileAllDisksAreSlow(t *testing.T) {
-	runOnBalancedTopology(t, 1, func(c topology, task *eventloop.Task) {
+	for _, seed := range []uint64{1, 18, 23} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkLeadersWithSlowDisks(t, seed) })
+	}
+}
+
+func checkLeadersWithSlowDisks(t *testing.T, seed uint64) {
+	runOnBalancedTopology(t, seed, func(c topology, task *eventloop.Task) {
 		defer c.startWrites(task, c.gateways[:1], 0).timer.Stop()
 		expected := countReactions(c.simulation)
 		for _, m := range slices.Concat(c.coordinators, c.storageNodes) {

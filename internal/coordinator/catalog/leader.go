@@ -26,6 +26,8 @@ type Contact struct {
 	CatalogVersion uint64
 	// Without HasReport, Report has only the Process that an earlier leader recorded.
 	Report Report
+	// IsCeilingLate reports that the catalog itself can be the cause of Report.LacksSequencer.
+	IsCeilingLate bool
 }
 
 type heartbeat struct {
@@ -59,6 +61,7 @@ type leader struct {
 	repetitions     map[uint64]*pendingRepetition
 	repetitionEnded eventloop.Signal
 	ceilingLimit    ceilingLimit
+	raiseTimer      raiseTimer
 }
 
 func newLeader(m *machine) *leader {
@@ -221,6 +224,9 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 		c.refuseRequest(caller) // The caller repeats the request.
 	} else if _, ok := l.machine.group.Propose(encodeVersioned(&request.Proposal)); ok {
 		l.proposals[request.Proposal.ID] = pendingCall{caller: caller, from: request.position}
+		if _, isRaise := command.(raiseCeiling); isRaise {
+			l.raiseTimer.recordProposal(request.Proposal.ID, c.loop.GetTime())
+		}
 	} else {
 		c.refuseRequest(caller)
 	}
@@ -229,6 +235,7 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 func (l *leader) answerProposal(applied *appliedEntry) {
 	if call, ok := l.proposals[applied.id]; ok {
 		delete(l.proposals, applied.id)
+		l.raiseTimer.recordApplication(applied.id, l.client.loop.GetTime())
 		l.client.loop.Reply(call.caller, &executeReply{
 			Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: applied.outcome, Delta: l.machine.publisher.buildDelta(call.from),
 		})
@@ -265,7 +272,10 @@ func (c *Client) GetContact(node domain.NodeID) Contact {
 	if !ok {
 		last.report.Process = c.leader.machine.processes[node]
 	}
-	return Contact{Silence: c.leader.getRunTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report}
+	return Contact{
+		Silence: c.leader.getRunTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report,
+		IsCeilingLate: c.leader.raiseTimer.isLate(c.loop.GetTime()),
+	}
 }
 
 // GetHistoryAge returns the age of the oldest retained history, to within the sampling interval. It

@@ -68,7 +68,7 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	if record == nil || c.isReportOverdue(node) {
 		return costNoReport
 	}
-	if contact.Report.LacksSequencer {
+	if contact.Report.LacksSequencer && !contact.IsCeilingLate {
 		cost += costNoSequencer
 	}
 	if shard.ID == domain.CatalogShard {
