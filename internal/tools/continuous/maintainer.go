@@ -21,6 +21,8 @@ const (
 	changeRatio, minChangeBytes = 2, 1 << 30
 	// maxBaseRetryDelay limits the delay that doubles with each failure in a row.
 	maxBaseRetryDelay = time.Minute
+	// minStallTimeout is the time without a segment after which the maintainer prunes. It doubles with each repetition.
+	minStallTimeout = 3 * time.Second
 )
 
 // maintainer keeps the archive restorable and bounded.
@@ -32,9 +34,14 @@ type maintainer struct {
 
 // run returns only when ctx ends.
 func (m *maintainer) run(ctx context.Context) error {
-	for delay := retryDelay; ; {
+	for delay, stallTimeout := retryDelay, minStallTimeout; ; {
 		select {
 		case <-m.progress.published:
+			stallTimeout = minStallTimeout
+		case <-time.After(stallTimeout):
+			m.pruneArchive(ctx)
+			stallTimeout = min(2*stallTimeout, checkInterval)
+			continue
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -42,6 +49,7 @@ func (m *maintainer) run(ctx context.Context) error {
 			delay = retryDelay
 		} else if ctx.Err() == nil {
 			m.ReportMessage("warning: %v; retrying in %v", err, delay)
+			m.pruneArchive(ctx)
 			_ = backoff.Sleep(ctx, delay) // The loop checks ctx.
 			delay = min(2*delay, maxBaseRetryDelay)
 		}
@@ -81,12 +89,16 @@ func (m *maintainer) maintainArchive(ctx context.Context) error {
 		p.setBase(archive.Base{Sequence: last.Sequence, Mark: last.GetLastMark()})
 	}
 	if needsBase || needsCheck {
-		// A failure must not hold up the next base.
-		if err := m.Archive.Prune(ctx, time.Now().Add(-m.Retention)); err != nil && ctx.Err() == nil {
-			m.ReportMessage("warning: delete the objects outside --retention: %v", err)
-		}
+		m.pruneArchive(ctx)
 	}
 	return nil
+}
+
+// pruneArchive also follows each kind of failed write, since the location may be full. Its own failure holds up nothing.
+func (o *Options) pruneArchive(ctx context.Context) {
+	if err := o.Archive.Prune(ctx, time.Now().Add(-o.Retention)); err != nil && ctx.Err() == nil {
+		o.ReportMessage("warning: delete the objects outside --retention: %v", err)
+	}
 }
 
 // checkChain finds the base from which the archive has all segments through last. It reads no more than their names.

@@ -126,9 +126,13 @@ func (s *session) prepareSegment(previous link, segment *archive.Segment) (prepa
 	return preparedSegment{link{segment.Header, segment.Digest}, upload}, err
 }
 
-// publishSegment repeats a failed upload, unless that is the session's first.
+// publishSegment repeats a failed upload, but the session's first one only once.
 func (s *session) publishSegment(ctx context.Context, segment preparedSegment) (err error) {
-	if err = segment.upload.Publish(ctx); err == nil && !s.hasPublished {
+	if err = segment.upload.Publish(ctx); err != nil && !s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) {
+		s.pruneArchive(ctx)
+		err = segment.upload.Publish(ctx)
+	}
+	if err == nil && !s.hasPublished {
 		err = segment.upload.CheckExclusion(ctx)
 	}
 	if err != nil && s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) && ctx.Err() == nil {
