@@ -30,9 +30,9 @@ type logAppender struct {
 }
 
 // scheduleAppend lets a leader's entries share the write of those that arrive from other leaders. It cannot
-// commit before a follower has answered anyway. A node with one replica has no such write to wait for.
+// commit before a follower has answered anyway.
 func (a *logAppender) scheduleAppend(message *raftpb.Message, hasVoted bool) {
-	if a.core.isLeader && a.core.isRaftLeader && len(a.core.applied.Voters) > 1 && a.store.GetReplicaCount() > 1 {
+	if a.core.isLeader && a.core.isRaftLeader && len(a.core.applied.Voters) > 1 {
 		a.store.AllowDelay(func() { a.appendToLog(message, hasVoted) })
 	} else {
 		a.appendToLog(message, hasVoted)

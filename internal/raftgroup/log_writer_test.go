@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 func TestBusyLeaderDelaysItsWriteUntilItIsNeeded(t *testing.T) {
@@ -22,7 +26,15 @@ func TestBusyLeaderDelaysItsWriteUntilItIsNeeded(t *testing.T) {
 	isStoredWithin := func(index uint64, duration time.Duration) bool {
 		return c.RunUntil(duration, func() bool { return leader.getGroup().DescribeLog().LastIndex >= index })
 	}
-	index := c.proposeEntry(leader, []byte("alone"))
+	index := c.proposeEntry(leader, []byte("on a node without a follower"))
+	require.True(t, isStoredWithin(index, interval/4))
+
+	leader.Run(func() {
+		followerEntry := &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1))}
+		leader.host.store.AddUpdate(wal.Update{Replica: domain.NewReplicaID(9, leader.id), Reset: &wal.Position{}, Entries: []*raftpb.Entry{followerEntry}})
+	})
+	c.RunFor(interval / 4)
+	index = c.proposeEntry(leader, []byte("alone"))
 	require.False(t, isStoredWithin(index, interval/2))
 	require.True(t, isStoredWithin(index, interval/2))
 

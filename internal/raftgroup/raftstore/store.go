@@ -138,9 +138,6 @@ func (s *Store) FindReplica(shard domain.ShardID) *ReplicaRecord {
 // ListReplicas returns a copy of the manifest's records.
 func (s *Store) ListReplicas() []ReplicaRecord { return slices.Clone(s.manifest.Replicas) }
 
-// GetReplicaCount returns the length of ListReplicas.
-func (s *Store) GetReplicaCount() int { return len(s.manifest.Replicas) }
-
 // GetCatalogVersion returns the newest catalog version that has changed the replicas.
 func (s *Store) GetCatalogVersion() uint64 { return s.manifest.CatalogVersion }
 
