@@ -21,3 +21,8 @@ The intervals are now at least 1 ms for each node of the cluster. The cost: amon
 
 **What remains.** An idle storage node wakes about 40 times a second, three quarters of them for timers, and four fifths of its CPU time is outside the event loop's batches.
 One grid for all timers would save about a quarter of the wake-ups; it was not built.
+
+**The second run of 1,001 processes** (96c9cd5e, 32 cores) formed in 26.7, 15.8 and 13.0 s. In the first of those, the host withheld 5 to 9 cores. Status then named cut links for another 25 s:
+a coordinator loses every connection when its peer joins, and confirmed only 40 a second. It now confirms 300, which only a unit test has checked.
+The mean idle cost was 8.9 millicores, against a target of 8. The coordinators are 0.9 of that, mostly for each storage node's check of the sequencer.
+The restart by zone was cut off by the benchmark's time limit, in its second zone after about a minute.
