@@ -43,6 +43,7 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	}
 	// With --egress-selector-config-file, upstream has replaced the lookup. The allocators and the leases use this copy.
 	storageFactory.StorageConfig.Transport.EgressLookup = egressLookup
+	informers = storeListers.WrapFactory(informers)
 	if storeListers.PodHandler != nil {
 		generic.Authorization.Authorizer = nodegraph.NewAuthorizer(ctx, generic.Authorization.Authorizer, storeListers.PodHandler, storeListers)
 	}

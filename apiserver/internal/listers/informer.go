@@ -22,7 +22,8 @@ import (
 
 // Listers holds the replaced informers of one API server.
 type Listers struct {
-	findStore StoreFinder
+	findStore      StoreFinder
+	loopbackClient kubernetes.Interface
 	// PodHandler is the Node authorizer's handler of pod events. It is set while the server is configured, and stays
 	// nil without that authorizer.
 	PodHandler cache.ResourceEventHandler
@@ -42,15 +43,14 @@ func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) ser
 	if !feature.DefaultFeatureGate.Enabled(features.DRANodeAllocatableResources) {
 		objectsByResource["nodes"] = &corev1.Node{}
 	}
-	var loopbackClient kubernetes.Interface
 	for resource, object := range objectsByResource {
 		factory.InformerFor(object, func(client kubernetes.Interface, _ time.Duration) cache.SharedIndexInformer {
-			loopbackClient = client
+			l.loopbackClient = client
 			return &informer{listers: l, indexer: indexer{reader: reader{l.findStore, resource}}}
 		})
 	}
 	core, admission := factory.Core().V1(), factory.Admissionregistration().V1()
-	return serviceaccountcontroller.NewGetterFromClient(loopbackClient,
+	return serviceaccountcontroller.NewGetterFromClient(l.loopbackClient,
 		core.Secrets().Lister(), core.ServiceAccounts().Lister(), core.Pods().Lister(), core.Nodes().Lister(),
 		admission.ValidatingWebhookConfigurations().Lister(), admission.MutatingWebhookConfigurations().Lister())
 }
