@@ -33,13 +33,14 @@ func (w *lossyWorkload) readRevision(task *eventloop.Task) domain.Revision {
 	return w.requireDataCall(task, ingest.Request{Operation: ingest.ReadRevision}).Revision
 }
 
-// readAllChanges reads span in small pages, and returns them as one reply.
+// readAllChanges reads span in small pages, and returns them as one reply. Like the backup, it splits a span that has several owners.
 func (w *lossyWorkload) readAllChanges(task *eventloop.Task, span keyspace.Span, after, through domain.Revision) (all ingest.Reply) {
 	for after < through && !all.HasGap {
 		page := w.requireDataCall(task, ingest.Request{Operation: ingest.ReadChanges, Span: span, After: after, Revision: through, MaxBytes: 1000})
 		parts := []ingest.Reply{page}
 		if page.NextKey != "" {
-			parts = append(parts, w.readAllChanges(task, keyspace.Span{Start: page.NextKey, End: span.End}, after, page.Revision))
+			parts = append(parts, w.readAllChanges(task, keyspace.Span{Start: page.NextKey, End: span.End}, after, through))
+			span.End = page.NextKey
 		}
 		for _, part := range parts {
 			all.KeyValues, all.Hidden, all.HasGap = append(all.KeyValues, part.KeyValues...), append(all.Hidden, part.Hidden...), all.HasGap || part.HasGap
@@ -49,7 +50,8 @@ func (w *lossyWorkload) readAllChanges(task *eventloop.Task, span keyspace.Span,
 	return all
 }
 
-// Clients write and nodes crash between the reads, and keys move during them. The small pages would not keep up with the writes.
+// Clients write, keys move and nodes crash between and during the reads. The writes pause after a second of
+// reading, because pages of one change would not keep up with them.
 func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 	runBackupSeeds(t, func(w *lossyWorkload, task *eventloop.Task) {
 		w.waitUntil(task, "a longer retention", func() bool {
@@ -60,12 +62,13 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 		after := w.readRevision(task)
 		changes := w.readObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: after}, allSpans)
 		for range 4 {
-			w.isMoving, w.isPaused = true, false
+			w.isMoving = true
 			task.Sleep(time.Second)
 			w.crashAtRandomSteps(task, w.machines)
 			through := w.readRevision(task)
-			w.isPaused = true
 			w.crashAtRandomSteps(task, w.machines)
+			isReading := true
+			w.world.Schedule(time.Second, func() { w.isPaused = w.isPaused || isReading })
 			for _, change := range append(changes, w.readAllChanges(task, keyspace.Span{}, after, through).KeyValues...) {
 				if previous := state[change.Key]; change.IsLive() && change.ModRevision > after && change.Version != previous.Version+1 {
 					w.failTask(task, ruleRecovery, "version %d of key %q follows version %d", change.Version, change.Key, previous.Version)
@@ -75,9 +78,8 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 			maps.DeleteFunc(state, func(_ string, version domain.KeyValue) bool { return !version.IsLive() })
 			expected := slices.SortedFunc(maps.Values(state), func(a, b domain.KeyValue) int { return strings.Compare(a.Key, b.Key) })
 			w.checkObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: through}, allSpans, expected)
-			after, changes = through, nil
+			after, changes, isReading, w.isPaused = through, nil, false, false
 		}
-		w.isPaused = false
 	})
 }
 
