@@ -12,7 +12,7 @@ Latencies are the p99 of reads, writes and watchers in ms. "Loop" is that of the
 | The tick behind a relay; [storage nodes probe less](idle-cost.md) | 21, 36, 40 | 79% | 57, 201, 202 | 99% |
 | [Batches of attestations](witness-batches.md) | | | 59, 175, 175 | 94% |
 | Large batches are written by another thread; bounds are prefetched | 15, 32, 35 | 48% | 28, 59, 60 | 76% |
-| A node with one replica does not delay its log write; spaced pings; the simulator's own corrections; one read of bounds in a tick | 14, 27, 33 | 40% | 21, 46, 46 | 65% |
+| A leader does not delay its log write in vain (measured with an earlier form of that rule); spaced pings; the simulator's own corrections; one read of bounds in a tick | 14, 27, 33 | 40% | 21, 46, 46 | 65% |
 | The receiver reads while the loop runs a large batch | 13, 24, 31 | 26% | 20, 51, 51 | 47% |
 | Two passes of the controller removed, three runs | 13 to 14, 24 to 26, 30 to 31 | 28 to 29% | 21, 48, 49; 21, 47, 48; 24, 62, 63 | 48, 44, 56% |
 | Each zone is spread over all relays, three runs | 14, 25 to 26, 31 | 30 to 33% | 24, 55, 55; 27, 63, 63; 29, 66, 66 | 51, 56, 55% |
