@@ -120,7 +120,8 @@ func (s *system) runMeasures() {
 	if isSelected("watches") {
 		s.measureWatches()
 	}
-	if isSelected("authorizer") {
+	// kube-apiserver loads the pods of all nodes at its start.
+	if isSelected("authorizer") && s.name == "kshard" {
 		s.measureAuthorizer()
 	}
 }
