@@ -53,3 +53,9 @@ Each row is one run on a busy host, so differences below a third are noise. The 
 Most of the rest is upstream's request handling. Stored bytes are still decoded before they are served, since no proof of an identical response exists.
 
 Priority and fairness still prices an indexed list as a scan. By its source, it caps a list at 15% of the priority level's seats, which for kubelets is near the price of a cached list.
+
+## Not measured
+
+The run with 4M pods reached its time limit about half a minute into the last measure, in which all 40,000 nodes load their pods into the graph.
+kube-apiserver has not run with 40,000 watches. Kubelets also watch each Secret and ConfigMap of their pods, and each such object has a feed of its own: no benchmark has that load yet.
+The bookmarks during a shutdown were not measured by themselves.
