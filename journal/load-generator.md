@@ -50,6 +50,8 @@ The checker runs after the load, so it was not the cause.
 The socket lag is new. It charges each socket of a pass with the time from the previous poll to the end of that pass, so it is an upper bound. In the same run,
 an idle process on the generator's CPUs overslept by 1.3 ms or more for 1% of the time before the storm, and by 3.3 ms during it. That is the floor on that host.
 
+With 12 workers on a quieter host, beside a list of pods, it took 7.4 cores. At p99 the scheduling lag was 1.2 ms and the socket lag 2.1, and neither exceeded 23 ms.
+
 *A mistake:* at first a worker slept after each read of 128 KiB too, which would have limited one connection to about 300 MB/s.
 
 ## Failures

@@ -60,3 +60,18 @@ was 50 to 120 instead of 20. The storm took 44 s. Once only the longest lists re
 |---|---|
 | Scans and decompression on threads with `SCHED_IDLE`, and eight times the weight for pages | The storm had not ended after about 50 s. Such a thread can also starve while it holds a lock or delays a collection's pause. Not kept. |
 | `SCHED_BATCH` with slices of 10 ms for those threads, and 0.3 ms for all others | **No valid result:** the cluster of the preceding run was still alive. It cannot starve, so it is the next thing to measure. |
+
+## Results on 32 cores
+
+Single runs of `scripts/measure_load.py` at the reference rates. No finished run had a violation. **The targets are missed, and no gain for the whole storm is shown.**
+
+| Build | Scenario | Cores before it | Result | Read p99; write p99 |
+|---|---|---|---|---|
+| b99bb6da | `storm-stream`, 4M objects | 10.7 | 112 s; the longest list took 60 s, and six operations failed | 417; 357 |
+| b99bb6da | `storm` after that one, with load for its first 140 s | | 331 s; the longest list took 149 s | 211; 261 |
+| 341deb38, with counters | `storm`, 1M objects | 13.6 | 44 s; the longest list took 36 s | 83; 118 |
+| c447e830 | `storm`, 4M objects | 13.0 | **Unfinished after 185 s**, and stopped without a check | About 10,000 requests in flight |
+| c447e830 | `list`, 990,000 pods on 8 shards in 198 pages | | 11.6 s, or 58 ms a page | 38 |
+
+The pacer's minimum of 32 MiB/s for each of six nodes would allow the storm's 29 GB of stored values in 145 s, so it probably sets the time once the CPUs are full. That was not traced with 4M objects.
+Two leads follow from it. Long lists that hash to one replica share that node's rate. And a list that is alone is still prefetched by all four gateways, which spends the rate several times.
