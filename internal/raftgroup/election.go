@@ -16,6 +16,11 @@ const (
 	quorumCheckTicks = 10
 	// leaderTimeout is the silence after which a follower forgets its leader.
 	leaderTimeout = 450 * time.Millisecond
+	// steadyLeaderTimeout replaces it once the leader's messages have been at most maxSteadyGap apart for steadyDuration.
+	// A leader that stalls often, or is behind a congested link, thus keeps the longer timeout.
+	steadyLeaderTimeout = 230 * time.Millisecond
+	maxSteadyGap        = tickInterval * 3 / 2
+	steadyDuration      = 10 * time.Second
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
 	// campaignStagger separates the first campaigns of the voters, in addition to one round trip.
@@ -45,6 +50,9 @@ type elector struct {
 	getCoordinatorLatency func() time.Duration
 
 	leaderContactTime time.Duration
+	// Since steadyStartTime, the messages of the leader of steadyTerm have been at most maxSteadyGap apart.
+	steadyStartTime time.Duration
+	steadyTerm      uint64
 	// runTime is the time of the last discountPause.
 	runTime          time.Duration
 	electionTimer    *eventloop.Timer
@@ -100,9 +108,24 @@ func (e *elector) discountPause() {
 
 // recordLeaderMessage takes a heartbeat or an append of term.
 func (e *elector) recordLeaderMessage(term uint64) {
-	if term >= e.core.GetTerm() {
-		e.leaderContactTime = e.loop.GetTime()
+	if term < e.core.GetTerm() {
+		return
 	}
+	now := e.loop.GetTime()
+	if term != e.steadyTerm || now-e.leaderContactTime > maxSteadyGap {
+		e.steadyTerm, e.steadyStartTime = term, now
+	}
+	e.leaderContactTime = now
+}
+
+// getLeaderTimeout returns the silence after which this follower forgets its leader.
+func (e *elector) getLeaderTimeout() time.Duration {
+	extension := time.Duration(e.getHeartbeatTickCount()-1)*tickInterval + e.getBurstInterval()
+	if extension == 0 && e.leaderContactTime-e.steadyStartTime >= steadyDuration {
+		// A lost packet delays the messages behind it by about two round trips more.
+		return min(steadyLeaderTimeout+2*e.loop.GetPath(e.core.GetLeader()).RoundTrip, leaderTimeout)
+	}
+	return leaderTimeout + extension
 }
 
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
@@ -112,8 +135,7 @@ func (e *elector) checkLeaderSilence() {
 		return
 	}
 	e.discountPause()
-	timeout := leaderTimeout + time.Duration(e.getHeartbeatTickCount()-1)*tickInterval + e.getBurstInterval()
-	if remaining := e.leaderContactTime + timeout - e.loop.GetTime(); remaining <= 0 {
+	if remaining := e.leaderContactTime + e.getLeaderTimeout() - e.loop.GetTime(); remaining <= 0 {
 		e.forgetLeader()
 	} else if remaining < tickInterval && !e.silenceTimer.IsPending() {
 		e.silenceTimer = e.loop.RunAfter(remaining, e.checkLeaderSilence)

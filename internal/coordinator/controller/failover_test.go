@@ -39,8 +39,18 @@ func (c *testCluster) measureSilentFailover(request func(*eventloop.Task) wire.S
 
 func TestSilentLeaderIsReplacedSoonAfterItsTimeout(t *testing.T) {
 	const failoverCount = 20
-	for _, name := range []string{"write", "scan"} {
-		t.Run(name, func(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		isScan bool
+		// steadyDuration precedes each fault.
+		steadyDuration, maxDuration time.Duration
+	}{
+		{"write", false, 0, 550 * time.Millisecond},
+		{"scan", true, 0, 550 * time.Millisecond},
+		{"write to a steady leader", false, 11 * time.Second, 300 * time.Millisecond},
+		{"scan of a steady leader", true, 11 * time.Second, 300 * time.Millisecond},
+	} {
+		t.Run(test.name, func(t *testing.T) {
 			c := startCluster(t, 1, 3)
 			c.MinLatency, c.MaxLatency = time.Millisecond, 2*time.Millisecond
 			writers, gateway := c.startPodWriters(1, 10, 0), c.nodes[gatewayID]
@@ -48,7 +58,7 @@ func TestSilentLeaderIsReplacedSoonAfterItsTimeout(t *testing.T) {
 				write := wire.Write{Key: podKey, Mutation: wire.MutationPut}
 				return eventloop.Await(task, func(resolve func(*wire.WriteReply)) { gateway.Shards.Write(write, resolve) }).Status
 			}
-			if name == "scan" {
+			if test.isScan {
 				request = func(task *eventloop.Task) wire.Status {
 					current := eventloop.Await(task, func(resolve func(sequencer.Range)) { gateway.Sequencer.Allocate(0, resolve) })
 					reply, _ := gateway.Shards.Scan(task, wire.ScanRequest{Span: keyspace.NewKeySpan(podKey), Revision: current.Last})
@@ -57,12 +67,13 @@ func TestSilentLeaderIsReplacedSoonAfterItsTimeout(t *testing.T) {
 			}
 			var durations []time.Duration
 			for range failoverCount {
+				c.RunFor(test.steadyDuration)
 				durations = append(durations, c.measureSilentFailover(request))
 			}
 			writers.isStopped = true
 			slices.Sort(durations)
 			t.Logf("longest request: median %v, p90 %v, maximum %v", durations[failoverCount/2], durations[failoverCount*9/10], slices.Max(durations))
-			require.Less(t, slices.Max(durations), 550*time.Millisecond)
+			require.Less(t, slices.Max(durations), test.maxDuration)
 		})
 	}
 }

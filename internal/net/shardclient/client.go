@@ -44,6 +44,9 @@ type Client struct {
 	lastLargeWrite answeredWrite
 	// answeredSendTimes holds the send time of the large write with the latest reply, for each next hop.
 	answeredSendTimes map[domain.NodeID]time.Duration
+	// Until stalledNodeExpiry, only the shards of stalledNode search for a leader early.
+	stalledNode       domain.NodeID
+	stalledNodeExpiry time.Duration
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;

@@ -11,9 +11,11 @@ import (
 
 const (
 	// silenceTimeout is how long a leader may leave all requests unanswered before it counts as late. After
-	// electionDelay and two round trips the client searches for another. Followers cannot have elected one sooner.
-	silenceTimeout = 100 * time.Millisecond
-	electionDelay  = 300 * time.Millisecond
+	// electionDelay and two round trips the client searches for another. Followers replace a steady
+	// leader sooner, so the search begins after steadyElectionDelay if a fast leader's node alone answers nothing.
+	silenceTimeout      = 100 * time.Millisecond
+	electionDelay       = 300 * time.Millisecond
+	steadyElectionDelay = 200 * time.Millisecond
 	// Finished probes are repeated after an eighth of the silence, between minProbeInterval and silenceTimeout.
 	minProbeInterval = 5 * time.Millisecond
 )
@@ -24,7 +26,12 @@ func (s *shardState) probeSilentLeader() time.Duration {
 	loop := s.client.loop
 	path := loop.GetPath(s.leader)
 	isLate, isDistant := s.leader == 0 || s.getSilence() >= electionDelay+2*path.RoundTrip, path.GetLatency() >= latencyStep
-	if !isLate && !isDistant {
+	isSuspect := s.latency > 0 && s.latency < silenceTimeout && s.getSilence() >= silenceTimeout
+	isStalled := isSuspect && s.client.claimEarlySearch(s.leader, path)
+	if !isLate && !isDistant && !isStalled {
+		if isSuspect {
+			return silenceTimeout / 2
+		}
 		return silenceTimeout
 	}
 	now, interval := loop.GetTime(), min(max(s.getSilence()/8, minProbeInterval), silenceTimeout)
@@ -32,13 +39,26 @@ func (s *shardState) probeSilentLeader() time.Duration {
 		s.probeTime = now
 		for _, replica := range shard.Replicas {
 			node := replica.ID.GetNode()
-			if isLate && (!shard.HasReplicaOn(s.leader) || node == s.leader || path.IsSilent()) ||
+			if isStalled || isLate && (!shard.HasReplicaOn(s.leader) || node == s.leader || path.IsSilent()) ||
 				isDistant && loop.Tuning.Health.IsFarSlower(path.GetLatency(), loop.GetPath(node).GetLatency()) {
 				s.awaitElection(node)
 			}
 		}
 	}
 	return interval
+}
+
+// claimEarlySearch reports whether node may have answered nothing for steadyElectionDelay, and is the first to do so.
+// If several nodes do, the cause is probably the client's own link, to which probes must not add.
+func (c *Client) claimEarlySearch(node domain.NodeID, path *eventloop.Path) bool {
+	// Path.Silence advances in ticks.
+	if path.Silence <= steadyElectionDelay-eventloop.PeerTickInterval+2*path.RoundTrip {
+		return false
+	}
+	if now := c.loop.GetTime(); now >= c.stalledNodeExpiry {
+		c.stalledNode, c.stalledNodeExpiry = node, now+wire.LeaderWaitTimeout
+	}
+	return c.stalledNode == node
 }
 
 // awaitElection asks node to report itself as the leader, or the leader of a later term. Probes must not add to
