@@ -5,7 +5,11 @@ import (
 	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
+
+// minGapSeekVersionCount is the size of a chunk from which findNewKeysEnd costs less than the lookups that it may save.
+const minGapSeekVersionCount = 8
 
 // Import stores chunk with its original revisions, and raises the compaction revision to the
 // chunk's. It skips a version that is not newer than the key's stored one. It must be the only
@@ -42,12 +46,16 @@ func (w *Writer) importChunk(chunk *Chunk) error {
 		sorted[index] = &chunk.Versions[index]
 	}
 	slices.SortStableFunc(sorted, func(a, b *domain.StoredVersion) int { return strings.Compare(a.Key, b.Key) })
+	newKeysEnd, err := w.findNewKeysEnd(sorted)
+	if err != nil {
+		return err
+	}
 	for len(sorted) > 0 {
 		count := 1
 		for count < len(sorted) && sorted[count].Key == sorted[0].Key {
 			count++
 		}
-		if err := w.importKey(sorted[:count]); err != nil {
+		if err := w.importKey(sorted[:count], sorted[0].Key < newKeysEnd); err != nil {
 			return err
 		}
 		sorted = sorted[count:]
@@ -55,13 +63,31 @@ func (w *Writer) importChunk(chunk *Chunk) error {
 	return nil
 }
 
-// importKey adds the versions of one key, which are in ascending order.
-func (w *Writer) importKey(versions []*domain.StoredVersion) (err error) {
+// findNewKeysEnd returns a key below which no key of sorted has a stored version. The chunks of a move or a restore
+// fill a gap, so this one seek replaces nearly all of their lookups.
+func (w *Writer) findNewKeysEnd(sorted []*domain.StoredVersion) (string, error) {
+	if len(sorted) < minGapSeekVersionCount {
+		return "", nil
+	}
+	span := keyspace.Span{Start: sorted[0].Key, End: keyspace.NewKeySpan(sorted[len(sorted)-1].Key).End}
+	versions, err := w.view.openVersions(newSpanRange(tableVersions, span))
+	if err != nil {
+		return "", err
+	}
+	if !versions.First() {
+		return span.End, versions.Error()
+	}
+	first, err := versions.readMetadata(versions.getUserKey())
+	return first.Key, err
+}
+
+// importKey adds the versions of one key, which are in ascending order. If isNew, the key has no stored version.
+func (w *Writer) importKey(versions []*domain.StoredVersion, isNew bool) (err error) {
 	var stored latestVersion
 	isRecent := versions[0].ModRevision > w.recentAfter
 	w.hasHistory = w.hasHistory || !isRecent
 	// A recent creation replaces no live version, and a tombstone's revision is of no use to it.
-	if !isRecent || versions[0].CreateRevision != versions[0].ModRevision {
+	if !isNew && (!isRecent || versions[0].CreateRevision != versions[0].ModRevision) {
 		if stored, _, err = w.findLatest(versions[0].Key, isRecent); err != nil {
 			return err
 		}
