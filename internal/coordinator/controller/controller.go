@@ -86,7 +86,7 @@ type Options struct {
 const (
 	DefaultDeadNodeTimeout    = time.Minute
 	DefaultFormationTimeout   = time.Minute
-	DefaultMoveBytesPerSecond = 64 << 20
+	DefaultMoveBytesPerSecond = 192 << 20
 )
 
 // MinDeadNodeTimeout is the silence after which a node counts as down at all.
