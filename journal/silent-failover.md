@@ -35,3 +35,20 @@ Followers now delay their answer to a probe until the election, so clients no lo
 - A second campaign after 60 ms instead of 150 to 300 ms. With 1 to 12 ms each way, the longest write took 627 ms with it
   and 620 ms without. Removed.
 - A shorter `leaderTimeout` was not tried. Hosts stall machines for hundreds of milliseconds.
+
+## A shorter timeout for steady leaders
+
+The target became 0.3 s. One shorter timeout for all would replace leaders on hosts that stall often, so a follower now uses 230 ms plus two round trips only if its leader's
+messages have been at most 150 ms apart for 10 s of one term. An idle group, a new leader and one that has just stalled keep 450 ms.
+The price: the first stall of 230 to 450 ms after 10 quiet seconds now causes an election. Writes would have waited for that stall anyway.
+
+The same test, with 20 failovers that each follow 11 s of writes. Median, p90 and maximum in ms:
+
+| Change | Write | Scan |
+|---|---|---|
+| A leader that is not yet steady, as before | 499, 502, 517 | 480, 486, 487 |
+| The shorter timeout, and clients probe the leader after 200 ms | 414, 461, 478 | 267, 270, 271 |
+| Clients ask the followers after 100 to 200 ms without any reply of a fast leader's node | 282, 287, 288 | 268, 270, 270 |
+
+A client whose own link became slow then asked the followers of many shards, and failed `TestClientWithASlowLinkSendsFewProbes`. Sparing the followers that were late too did
+not help, because most had no open call. So only the first silent node in 500 ms gets the early search.

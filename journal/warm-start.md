@@ -55,3 +55,22 @@ The suspect is the [background faulting of the heap](collector-latency.md). It h
 needs that lock exclusively. On an overloaded machine, a load of 3 GB took 5.5, 7.6, 11.4, 7.6 and 8.7 s with it, and 4.7, 6.1, 7.0, 7.1 and 7.2 s without, alternately.
 That does not show that it explains the whole difference.
 A storage node now starts that faulting only when its replicas are warm. This was not measured at full size.
+
+## Leaders first (not kept)
+
+One warm replica can serve all reads of a shard, so each node loaded the shards that it leads first. A second variant also let a cold follower refuse its misses beyond 48, which directs
+the reads to the leader. Three storage nodes, 6 shards and the generator shared 3 CPUs, with 2.4M objects of 64 bytes, empty page caches and 21,000 operations/s. No request failed.
+
+| Build | p99 back at its usual level after | Slowest read |
+|---|---|---|
+| Replicas take turns | 7 s | 6.0 s |
+| Leaders first, with refusals | 9 s, 7 s | 8.5 s, 6.4 s |
+
+In the last run one node had won the elections of the three largest shards, so its order hardly changed. Two shards hold 85% of the keys, so no order of whole shards can gain more than a factor of 2.
+The slowest reads waited for the whole load in every build.
+
+Leads, none of them built:
+
+- Let each replica of a shard begin at its own third of the keys, and let gateways route by that while all are cold. That divides the wait by 3 whoever leads, but the reply must name the loaded span.
+- A store knows a key to be absent only when its whole load has ended. It could know that for each loaded block.
+- A queued miss waits for one of three jobs even after the load has reached its key.
