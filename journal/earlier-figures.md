@@ -17,7 +17,7 @@ On 8 cores with 1M objects, kshard holds **120,750 to 138,862 operations/s** of 
 runs. Its worst run is **11 times** the best run of etcd split by type, which held 7,000 to 10,646.
 
 The SLO is a p99 of 25 ms for a point read, 50 ms for a write, and 50 ms from a write to its watcher. The
-[reference mix](../docs/benchmark-tool.md) has six reads and five watch deliveries to one conditional write, 3,000 watches, and values
+[reference mix](../docs/testing.md#kshard-bench) has six reads and five watch deliveries to one conditional write, 3,000 watches, and values
 of 3 KB on average.
 
 ### Targets
@@ -168,7 +168,7 @@ by up to a factor of 2. **Each figure is from a single run.** [The journal](scal
 The build is 125610f, or 34e1359 where marked †, which differs by one fix to moves. Runs of other builds name them. The
 sections on 1,000 machines and on faults give the percentiles of the median generator.
 
-Every shard has three replicas with fsync. TLS is off. One [kshard-bench](../docs/benchmark-tool.md) process runs beside each
+Every shard has three replicas with fsync. TLS is off. One [kshard-bench](../docs/testing.md#kshard-bench) process runs beside each
 gateway, and all histories are checked together. The final read-back compares revisions, not values. Lists and watches of
 events go unchecked until the last process has read its baseline, which was at most 0.4% of the range checks at the
 reference load. Percentiles cover the requests of all processes, rounded up to two digits. The keys were split in advance

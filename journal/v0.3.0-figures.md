@@ -95,7 +95,7 @@ go -C test run ./plot ../latency.svg < compare.log
 
 ## Separate machines
 
-Every shard has three replicas with fsync, and TLS is off. One [kshard-bench](../docs/benchmark-tool.md) process runs beside each
+Every shard has three replicas with fsync, and TLS is off. One [kshard-bench](../docs/testing.md#kshard-bench) process runs beside each
 gateway, and all histories are checked together. The final read-back compares revisions, not values. Lists and watches of events go unchecked
 until the last process has read its baseline. Percentiles cover the requests of all processes, rounded up to two digits.
 [scripts/cluster](../scripts/cluster/README.md) has the commands.

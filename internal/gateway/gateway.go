@@ -1,6 +1,15 @@
 // Package gateway is the deterministic core of a gateway: point operations, lists with scan
 // admission, compaction and watches. It has no sockets and holds only disposable state.
 //
+// A list takes a fresh revision from the sequencer, and each shard answers once it has closed that revision. Inside
+// one namespace or type, a replica that has closed a revision above the sequencer's bound of that scope answers at
+// once. A list may read several segments in parallel, from different replicas. A segment is addressed by the number
+// of keys to skip, which is constant at one revision.
+//
+// Each scan needs a concurrency slot and a memory reservation, and a scan that waits holds neither. A partial
+// response that lacks memory releases what it holds, so responses never wait for each other in a cycle. A gRPC
+// message starts with its length, so such a response is read twice: once to measure it, and once to send it.
+//
 // Values stay in their stored form (package payload). Every method belongs to the event loop, and
 // every callback runs on it, possibly before the method returns. What a callback receives is
 // immutable and may be handed to another goroutine.

@@ -2,6 +2,21 @@
 // elections, snapshots and membership changes, and the check that the node's disk has not lost
 // anything that it acknowledged.
 //
+// # Durability
+//
+// A replica sends no Raft message before its term is durable, and no vote or acknowledgement before its log is.
+// It applies only entries that it has stored. A leader sends entries while it writes them, since it never leads
+// that term again after a crash. Package witness covers disks that lose synced writes.
+//
+// # Membership
+//
+// A successor joins as a learner, and becomes a voter in one joint change once it has caught up. On the same node,
+// the old voter is removed first, so the node never has two votes and may lose its disk again at any step. The old
+// replica is deleted once a majority of the new voters has durably learned of its removal. Without a leader,
+// pre-votes tell a learner of its committed promotion, and a removed replica tells the candidates of its removal.
+//
+// # Concurrency
+//
 // Everything runs on the node's event loop, except Machine.Apply and the work passed to
 // Group.RunInBackground.
 package raftgroup

@@ -1,6 +1,19 @@
 // Package replica implements a shard on top of a Raft group: the leader's rounds, the replicated
 // state machine, scans and feeds on any replica, TTL expiry, compaction and both sides of a move.
 //
+// There are no leader leases. A round that answers reads, or closes a revision R without a log entry, first confirms
+// that no later leader holds a revision at or below R. The allocation usually does so: it carries the leader's term,
+// and the coordinators remember the highest term of each shard. They forget the terms when they restart, so the leader
+// asks its followers once for each start of a coordinator.
+//
+// A write applies at most once. Each attempt is bound to one shard, Raft term and routing version, and the leader of
+// that term executes it once and repeats its reply to any copy. A gateway starts another attempt only after a refusal,
+// a later term or a move of the key. That attempt first searches the key's versions for the request ID. If compaction
+// has made the search inconclusive, the outcome is reported as unknown.
+//
+// The leader verifies each value's checksum before it proposes the value, and every replica does when it applies or
+// sends it. A replica refuses to send an altered value, and fetches the intact one from a peer.
+//
 // Each replica has two halves. The applier runs in the background and owns the store's writer.
 // Everything else runs on the node's event loop and sees the state as of the last applied entry.
 package replica

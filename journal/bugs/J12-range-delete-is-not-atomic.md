@@ -4,7 +4,7 @@
 
 - **How it showed:** a list beside `etcdctl del --prefix` saw a part of the keys, and a cancelled call left a part. Kubernetes sends no such call.
 - **Cause:** the gateway deleted batches of 128 keys, and nothing else knew of the deletion.
-- **Fix:** a [two-phase commit](../../docs/architecture.md#range-deletes). Each key keeps its own revision, and no read is served between the commit and a shard's last delete.
+- **Fix:** a [two-phase commit](../../docs/architecture.md#moves). Each key keeps its own revision, and no read is served between the commit and a shard's last delete.
 - **Revised:** refusing every read there was a wrong answer, since nothing had been compacted. Only current reads and backups now avoid those revisions, and a read that
   names one (`ScanRequest.IsPinned`) gets the state that the events give. Answering as empty would contradict the later DELETE events. One shared revision would need an unbounded watch response.
 - **Tests:** `TestRangeDeletion` of `test/operations`; `range_deletions_test.go` of the simulation and of its hazards. A third of the seeds send range deletes.

@@ -4,7 +4,7 @@
 
 - **How it showed:** without a fault, the range had keys at the revision of the response, so a watch from there missed their puts.
 - **Cause:** the gateway allocated that revision after all shards had lifted their fences. A fast shard took writes long before a slow one had finished.
-- **Fix:** [steps 5 and 6](../../docs/architecture.md#range-deletes). The response has the revision at which the last shard finished. The controller keeps finished
+- **Fix:** [steps 5 and 6](../../docs/architecture.md#moves). The response has the revision at which the last shard finished. The controller keeps finished
   shards in `PendingShards` while the others delete keys, so gateways hold the range's writes until then. That is only a shortcut: the gateway counts the range
   at the revision, and fails the call unless it is empty. No log entry or stored record changes.
 - **Tests:** `range_deletion_revision_test.go` of the simulation. The oracle requires an empty range at each response's revision, which failed 13 of 92 seeds without the fix.

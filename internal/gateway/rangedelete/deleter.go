@@ -1,6 +1,19 @@
 // Package rangedelete deletes a range of keys atomically, by a two-phase commit. The gateway records the deletion in the
 // catalog, fences the range on each shard, and decides. The controller aborts a deletion that stays undecided, and passes
 // the decision to the shards, so the outcome does not depend on the gateway.
+//
+//  1. The record waits for any move of the range, and a later move waits for the deletion.
+//  2. Each shard commits a fence and counts its keys. Gateways hold the requests of the range.
+//  3. The gateway allocates a revision C that raises the bounds of all keys, so a replica without the fence answers no
+//     read above C. One compare-and-swap in the catalog commits the deletion at C.
+//  4. Each leader deletes the keys as ordinary writes, and removes the fence at a revision E.
+//  5. The gateway answers with the highest E, if it counts no key of the range at that revision. Otherwise the call fails.
+//
+// A shard serves no current read or backup of the range above C and below its E. That hidden interval moves with the
+// keys, and lasts until it is compacted. A read that names a revision there gets the state that the watch events give.
+//
+// A recovered shard may lack the fence, but a gateway that routes to it knows of the deletion. A recovery of the
+// catalog commits an unfinished deletion if any disk has seen its commit.
 package rangedelete
 
 import (

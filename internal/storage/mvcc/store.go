@@ -1,6 +1,31 @@
 // Package mvcc stores the versions, change log, live-key counts, TTL index and object indexes of one
 // replica in a Pebble database. docs/storage-format.md describes the layout.
 //
+// # Change log
+//
+// A change holds its revision and key but no value: an event is read from the two versions. Committed changes arrive
+// in revision order and form segments, each with one index record per scope (a type or a namespace), which a watch of
+// that scope follows. Moved and restored changes arrive in any order, so they have a second log. Readers merge the two.
+//
+// # Counts
+//
+// The key space is divided into blocks. A block records its current number of live keys, and +1 or -1 at the revision
+// of each create and delete. The count of a span at revision R is the sum, over its whole blocks, of the current number
+// minus the deltas above R, plus a scan of the two edges.
+//
+// # Discarding
+//
+// A compaction at revision C takes effect for readers at once. Bounded steps then traverse the log below C. Each change
+// deletes the version that it replaced, so an event at C and its previous value remain. Each step raises the marks: the
+// highest discarded revision of the namespace, the type and the store. A watch that resumes from R expires if the mark
+// of the narrowest scope around its span is above R, or if a stored change in the span is above R and below C. The mark
+// of a namespace that has been empty for 24 hours is merged into its type's floor, which replaces every missing mark.
+//
+// Clearing a span does not rewrite the logs. It raises the generation and records the span, which invalidates the
+// span's older changes.
+//
+// # Concurrency
+//
 // A Store has one Writer at a time and any number of concurrent readers. A reader may pass only a
 // revision for which Commit has returned for all writes to the keys that it reads. The stored bytes
 // depend only on the sequence of Writer calls and on Options.BlockKeyCount, never on caches or
