@@ -584,7 +584,7 @@ Not covered: P9, upgrades, clock skew, power loss, altered values, zones, and a 
    An exact answer needs a stored mark for keys without a type, so the manual was corrected instead. The checker is looser for those ranges only.
 3. The first version of the paused gateway required service for the client of all gateways. That client has no keepalive, so it keeps
    sending to a stopped process. The probes now use another gateway, with the same stall limit.
-4. The checker does not know the refusals of [flow control](../docs/flow-control.md#limits). The backlog of 5,000 requests exceeds what a gateway
+4. The checker does not know the refusals of [flow control](../docs/etcd-api.md#limits). The backlog of 5,000 requests exceeds what a gateway
    with 256 MiB admits. The run printed three of its 2,842 unexpected errors, all `too many requests`, and had no violation of another kind. The checker is unchanged.
 5. **clientv3 3.7.4 panicked in `broadcastResponse` again, so random watch IDs did not remove the panic.** It needs the confirmation of a cancel for a
    watch that the client still holds, and then progress for the whole stream. By its source, the client also cancels a watch whose goroutine has ended

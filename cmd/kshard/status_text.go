@@ -184,7 +184,7 @@ func printResolvedAlarms(output io.Writer, nodes []admin.Node, rowLimit int) {
 
 func printRemovedShardDirectories(output io.Writer, nodes []admin.Node, rowLimit int) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node admin.Node) bool { return len(node.RemovedShardDirectories) == 0 })
-	printTable(output, "NODE\tKEPT DATA OF REMOVED SHARDS (see docs/disks.md)", nodes, rowLimit, func(node admin.Node) string {
+	printTable(output, "NODE\tKEPT DATA OF REMOVED SHARDS (see docs/recovery.md)", nodes, rowLimit, func(node admin.Node) string {
 		return fmt.Sprintf("%d\t%s", node.ID, quoteName(strings.Join(node.RemovedShardDirectories, ", ")))
 	})
 }

@@ -52,7 +52,7 @@ spec:
       volumeMounts:
         - {name: configuration, mountPath: /etc/kshard, readOnly: true}
         - {name: data, mountPath: /var/lib/kshard}
-        # The boot record must outlast the pod; see docs/disks.md#restarted-machines.
+        # The boot record must outlast the pod; see docs/recovery.md#restarted-machines.
         - {name: shared-memory, mountPath: /dev/shm}
   volumes:
     - name: shared-memory

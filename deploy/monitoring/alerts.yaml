@@ -1,4 +1,4 @@
-# Prometheus alert rules for kshard. docs/metrics.md describes the metrics.
+# Prometheus alert rules for kshard. docs/monitoring.md describes the metrics.
 # Each cluster needs its own scrape job, whose name starts with "kshard".
 #
 # Two conventions make one fault raise one alert, which alerts_test.yaml checks:
@@ -150,7 +150,7 @@ groups:
         annotations:
           summary: A replica holds or held other data than its peers.
           affected: *affected
-          action: Take a backup to a new file, keep the node's data directory, and see docs/damage.md.
+          action: Take a backup to a new file, keep the node's data directory, and see docs/recovery.md.
       - alert: KshardScrubDoesNotFinish
         expr: increase(kshard_scrub_passes_total[3d]) == 0 and kshard_scrub_passes_total offset 3d
         labels: {severity: warning}

@@ -65,7 +65,7 @@ func injectDivergence(s *simulation, task *eventloop.Task) bool {
 }
 
 // settleDivergence reports whether all replicas of shard agree, which snapshots may achieve by spreading
-// divergentKey. It follows the operator's procedure of docs/damage.md for a dispute.
+// divergentKey. It follows the operator's procedure of docs/recovery.md for a dispute.
 func settleDivergence(s *simulation, task *eventloop.Task, shard *cluster.Shard) bool {
 	var diverged []domain.ReplicaID
 	var divergedIndex, intactIndex uint64

@@ -52,7 +52,7 @@ func (c *localCluster) loseZoneUnderLoad(ctx context.Context) error {
 	})
 }
 
-// restartByZone follows the procedure of docs/upgrades.md: for each zone it waits until that is safe, and restarts all its nodes at once.
+// restartByZone follows the procedure of docs/operations.md#restart-nodes: for each zone it waits until that is safe, and restarts all its nodes at once.
 func (c *localCluster) restartByZone(ctx context.Context) error {
 	return c.runUnderLoad(ctx, func(load *checkedLoad) error {
 		load.startPeriod("restart by zone")

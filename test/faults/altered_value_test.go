@@ -94,7 +94,7 @@ func TestAlteredValueIsNeitherServedNorCopied(t *testing.T) {
 	}
 }
 
-// No value's checksum shows a missing record, so the operator must settle this dispute as docs/damage.md says.
+// No value's checksum shows a missing record, so the operator must settle this dispute as docs/recovery.md says.
 func TestReplicaAndItsCopyDoNotOutvoteAThird(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3})
 	const key = podsPrefix + "default/only"

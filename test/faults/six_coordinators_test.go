@@ -81,7 +81,7 @@ func (a *accident) requireServiceWithout(absent ...*node) {
 	a.requireMarkers()
 }
 
-// The cases are the rows of the table in docs/disks.md. Coordinators 1 and 4 are in zone a.
+// The cases are the rows of the table in docs/recovery.md#restarted-machines. Coordinators 1 and 4 are in zone a.
 func TestRestartsOfSixCoordinators(t *testing.T) {
 	runInThreeZones(t, "processes restart with a majority alive", 2, func(a *accident) {
 		killNodes(a.nodes[:6]...)

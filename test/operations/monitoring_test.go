@@ -113,7 +113,7 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 		for series := range healthy {
 			isExported[metricNamePattern.FindString(series)] = true
 		}
-		for _, path := range []string{"deploy/monitoring/alerts.yaml", "deploy/monitoring/dashboard.json", "docs/metrics.md"} {
+		for _, path := range []string{"deploy/monitoring/alerts.yaml", "deploy/monitoring/dashboard.json", "docs/monitoring.md"} {
 			names := metricNamePattern.FindAllString(readRepositoryFile(t, path), -1)
 			require.NotEmpty(t, names)
 			for _, name := range names {
@@ -123,10 +123,10 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 		}
 	})
 	t.Run("every metric is documented", func(t *testing.T) {
-		page, suffix := readRepositoryFile(t, "docs/metrics.md"), regexp.MustCompile(`_(bucket|sum|count)$`)
+		page, suffix := readRepositoryFile(t, "docs/monitoring.md"), regexp.MustCompile(`_(bucket|sum|count)$`)
 		for series := range healthy {
 			if name := suffix.ReplaceAllString(metricNamePattern.FindString(series), ""); strings.HasPrefix(name, "kshard_") {
-				require.True(t, strings.Contains(page, "`"+name+"`"), "docs/metrics.md lacks %s", name)
+				require.True(t, strings.Contains(page, "`"+name+"`"), "docs/monitoring.md lacks %s", name)
 			}
 		}
 	})

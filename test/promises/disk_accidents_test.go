@@ -266,7 +266,7 @@ func (i diskInjector) flipBits() {
 	i.stopNodeWhenSafe(nodeIDs[1])
 }
 
-// restartAllOnCopies follows docs/disks.md for the move of a whole cluster. No replica has a warm peer afterwards.
+// restartAllOnCopies follows docs/recovery.md for the move of a whole cluster. No replica has a warm peer afterwards.
 func (i diskInjector) restartAllOnCopies() {
 	nodeIDs, copyDirectory := i.relayed.listNodeIDs(harness.RoleCoordinator, harness.RoleStorage), filepath.Join(i.cluster.Directory, "store-copy")
 	for _, nodeID := range nodeIDs {

@@ -11,11 +11,11 @@ import (
 // alarmSummaries continue "the replica of shard S on node N".
 var alarmSummaries = map[cluster.AlarmKind]string{
 	cluster.AlarmDamaged:        "is damaged, and is rebuilt once another replica of it runs",
-	cluster.AlarmAlteredValue:   "has an altered value, which is repaired once a replica with the intact one runs; see docs/damage.md",
+	cluster.AlarmAlteredValue:   "has an altered value, which is repaired once a replica with the intact one runs; see docs/recovery.md",
 	cluster.AlarmDiverged:       "differs from the majority and is being rebuilt",
-	cluster.AlarmNoMajority:     "differs from another one, and no independent majority agrees; start all its replicas, and see docs/damage.md",
+	cluster.AlarmNoMajority:     "differs from another one, and no independent majority agrees; start all its replicas, and see docs/recovery.md",
 	cluster.AlarmNoSpace:        "waits for disk space for a copy of its data; free space on that node, or drain it",
-	cluster.AlarmUnknownEntries: "had committed writes that its group has lost; keep its files, and see docs/disks.md",
+	cluster.AlarmUnknownEntries: "had committed writes that its group has lost; keep its files, and see docs/recovery.md",
 }
 
 // listAlarmProblems describes the active alarms of the nodes' last heartbeats.

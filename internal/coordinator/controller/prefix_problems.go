@@ -18,7 +18,7 @@ func (r *statusReporter) listPrefixProblems(state *cluster.State) (problems []ad
 		}
 		prefixes = append(prefixes, prefix)
 		problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
-			"an API server on gateway %d uses --etcd-prefix %q, but key_prefix is %q, so its types and health checks are not recognized; see docs/troubleshooting.md",
+			"an API server on gateway %d uses --etcd-prefix %q, but key_prefix is %q, so its types and health checks are not recognized; see docs/failures.md",
 			node.ID, prefix, state.KeyPrefix)})
 	}
 	return problems

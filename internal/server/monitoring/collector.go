@@ -1,4 +1,4 @@
-// Package monitoring exports a node's statistics as Prometheus metrics. docs/metrics.md lists them.
+// Package monitoring exports a node's statistics as Prometheus metrics. docs/monitoring.md lists them.
 //
 // Components count in plain fields on the event loop. A scrape copies those in one callback of the
 // loop, and formats them on its own goroutine.
