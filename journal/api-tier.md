@@ -1,7 +1,7 @@
 # An API server without a copy of the pods
 
 Even without its watch cache, kube-apiserver holds every pod, Secret, service account and node in internal informers: 7.7 KB for each pod, or 31 GB at 4M.
-[The manual](../docs/kshard-apiserver.md#measurements) has the current figures.
+[The manual](../docs/kshard-apiserver.md) has the current figures.
 
 ## Listers
 

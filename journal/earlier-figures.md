@@ -689,7 +689,7 @@ This table is from after v0.2.0.
 
 ## bbd6de0 beside v0.4.0
 
-The method is that of [the current comparison](../docs/performance.md#this-release-beside-v040).
+The method is that of [the current comparison](../docs/performance.md).
 
 | Measure | v0.4.0 | bbd6de0 |
 |---|---|---|
