@@ -41,6 +41,12 @@ At the end, each node must have exactly the Secrets of its pods. `-record-rounds
 - **A shard of pods paused for 3 minutes.** Both servers at once revoked the Secret of a deleted pod of a reachable namespace, and granted that of a new one. After
   about 150 s, kshard-apiserver reported an error for the paused namespace and for denials, as documented. The first decisions after the resume were equal again.
 
+## A race in `TestSharedServerRunsWorkloadsWithTLS`
+
+It timed out in one run and was stuck in the next. There, the scheduler had bound a replacement to the drained node just after the API server's restart. It later
+refused that node as unschedulable, so the cordon arrived late and was not lost. The likely cause is that each informer reconnects after its own backoff.
+The test now repeats the drain until all pods run elsewhere, and passed 4 of 4 runs.
+
 ## From the code only
 
 - Each other caller of the replaced listers rejects its request after an error, or charges more quota. PodSecurity warns.

@@ -117,24 +117,25 @@ func TestSharedServerRunsWorkloadsWithTLS(t *testing.T) {
 		nodeName := fmt.Sprintf("node-%d", index)
 		startSimulatedNode(t, server.NewNodeClient(nodeName), nodeName)
 	}
-	waitUntilRunning := func(fieldSelector string) {
-		harness.WaitUntil(t, "all pods run with "+fieldSelector, func() error {
-			list, err := server.Client.CoreV1().Pods("default").List(t.Context(), metav1.ListOptions{FieldSelector: "status.phase=Running," + fieldSelector})
-			if err == nil && len(list.Items) != replicaCount {
-				return fmt.Errorf("%d pods run", len(list.Items))
-			}
-			return err
-		})
+	checkRunningPods := func(fieldSelector string) error {
+		list, err := server.Client.CoreV1().Pods("default").List(t.Context(), metav1.ListOptions{FieldSelector: "status.phase=Running," + fieldSelector})
+		if err == nil && len(list.Items) != replicaCount {
+			return fmt.Errorf("%d pods run with %s", len(list.Items), fieldSelector)
+		}
+		return err
 	}
 	server.RunKubectl(t, "create", "deployment", "example", "--image=example", "--replicas="+strconv.Itoa(replicaCount))
-	waitUntilRunning("spec.nodeName!=")
+	harness.WaitUntil(t, "all pods run", func() error { return checkRunningPods("spec.nodeName!=") })
 	nodeName := listPods(t, server, metav1.ListOptions{}).Items[0].Spec.NodeName
 	require.Contains(t, server.RunKubectl(t, "describe", "node", nodeName), "example-")
 
 	storeNodes[0].Kill()
 	server.Restart(t)
-	server.RunKubectl(t, "drain", nodeName)
-	waitUntilRunning("spec.nodeName!=" + nodeName)
+	// Each informer reconnects after its own backoff, so the scheduler can see a new pod before it sees the cordon.
+	harness.WaitUntil(t, "all pods run on the other nodes", func() error {
+		server.RunKubectl(t, "drain", nodeName)
+		return checkRunningPods("spec.nodeName!=" + nodeName)
+	})
 	server.RunKubectl(t, "delete", "deployment", "example")
 	waitForPodCount(t, server, "app=example", 0)
 }
