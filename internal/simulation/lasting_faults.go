@@ -84,6 +84,11 @@ func checkRecovery(s *simulation, task *eventloop.Task, pattern *linkPattern) (i
 		defer func() { s.world.Conditions = s.conditions }()
 	}
 	for _, m := range gateways {
+		// With a backlog of one value, the writes for a shard take their slow round trips in turn. The timeout is that of one write.
+		if largeValues := &m.process.Loop.Tuning.LargeValues; pattern.coreDelay > 0 {
+			largeValues.BacklogBytes = tuning.NewDefault().LargeValues.BacklogBytes
+			defer func() { *largeValues = s.tuning.LargeValues }()
+		}
 		// A window of a few requests would carry only a fraction of that rate over a slow link.
 		if s.tuning.ShardClient == tuning.NewDefault().ShardClient {
 			if reads := &m.process.Loop.Tuning.PointReads; reads.MaxOpenCount > 0 {
