@@ -57,6 +57,18 @@ A first design kept the position in the follower, and promoted through a file, a
 The position is now in the catalog. That alone was unsafe: a follower could store a part of a later segment between the promotion's last read and its finish.
 So a follower first raises a limit in the catalog, which a promotion makes final.
 
+## Speed
+
+docs/continuous-backup.md has the setup. The host withheld 168 to 579 CPU-seconds in four of the six runs, so only the last pair counts, and no gain was measured by itself.
+
+| Step | Result |
+|---|---|
+| A base, in sections that the shards' key counts find | 1.57M objects in 4.1 s and 32 CPU-seconds. The sequential reader was not run on that machine; [it had reached](backup-and-import.md) 154,000 objects/s on another. |
+| A restore, with parallel decoding and two calls for each shard | 17.7 s, which **misses the target by a factor of 2.2**. By its progress lines, the copy took about 10 s and the check 2 s. The merge, the moves and the verification took the rest. |
+
+The copy alone is at about 160,000 objects/s, while the command averages 3 of its 12 cores. It was not profiled. The first suspect is the one gateway
+that all calls pass. The check could also run inside the merge.
+
 ## Wrong guesses
 
 - SeaweedFS answers a GET of a prefix with an empty object, so the check for a single backup at the location refused the second start.

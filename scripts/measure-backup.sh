@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: measure-backup.sh PROGRAM DATA_DIRECTORY STEP...
-# Starts the source cluster in DATA_DIRECTORY, and runs the steps in order. docs/performance.md has the results.
+# Starts the source cluster in DATA_DIRECTORY, and runs the steps in order. docs/continuous-backup.md has the results.
 #   fill               creates the objects, once
 #   backup             times a backup
 #   continuous         starts a continuous backup to LOCATION, and waits for its base
