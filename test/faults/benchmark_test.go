@@ -70,6 +70,7 @@ func BenchmarkFailover(b *testing.B) {
 			var pauses []time.Duration
 			requireNoClientError(b, c.runUnderLoad(config, func() {
 				for b.Loop() {
+					time.Sleep(10 * time.Second) // Followers then count their leader as steady.
 					victim := c.getNode(scenario.selectVictim(c.waitUntilHealthy()))
 					pauses = append(pauses, c.measureLongestRequest(func() {
 						scenario.inject(victim)
