@@ -104,3 +104,22 @@ machines send 50 to 200 MB/s. Importing takes half a core of the one apply threa
 - The bulk connection gained nothing, so it was not kept. A fixed rate was slower and far worse, so the throttle stays.
 - 50 MB/s within the SLO was not reached. The writes that suffer are those of the destination's leader, which by then include the leases.
   Not tried: followers that fetch chunks from the source's followers, which would spread the traffic over three links but takes the copy out of the log.
+
+## The cost of an import, and a limit of 192 MiB/s
+
+In a profile of an unthrottled move of pods, the apply step took 42% of the storage nodes' CPU, compactions and flushes 26%, and exports with their checks 6%. Within the apply step,
+the lookup of each key was 32%, the commit 25% and the pod index 20%. A chunk of the scan fills a gap, so one seek for the first stored key now replaces those lookups.
+
+200,000 pods (256 MB) moved between two shards on the same three nodes. All nodes and the generator shared 3 CPUs of a busy host, which every run saturated, so no run reached either limit.
+The load was 3,000 reads/s and 500 writes/s, and p99 covers 12 s. The builds ran alternately.
+
+| Build | Idle copy, s | Copy under load, s | Write p99, ms |
+|---|---|---|---|
+| Before | 5.0, 7.0, 6.1 | 12.2, 7.1, 8.1, 9.6 | 67, 32, 34, 67 |
+| One seek (kept) | Not timed | 6.6, 10.1, 7.9 | 41, 41, 58 |
+| One seek, and 16 ms of the rate pending instead of 1 MiB (8e46be76) | 4.9, 4.0, 4.7 | 9.0, 9.3, 10.0, 8.3, 9.3 | 46, 53, 138, 128, 78 |
+
+The larger window raised the latency of writes and gained nothing under load, so it was removed. It may still gain on free cores, where a full chunk is now replicated only after the preceding one has been applied.
+**150 MB/s was not reached, and nothing was measured at full size.** The gain of the seek under load is within the noise.
+
+Leads: the apply step sorts the write buffer's index (13% of it) and decompresses each pod for its index (15%). Other threads could do both. Ingesting sorted files would avoid most compactions.

@@ -19,9 +19,6 @@ const (
 	// With distant followers, the bytes of slowCommitBytesPerSecond during a commit may be pending, up to
 	// maxDistantPendingBytes. The count of a scan grows with them.
 	slowCommitBytesPerSecond, maxDistantPendingBytes = 2 * minBytesPerSecond, 8 << 20
-	// A fast scan may have the bytes of maxPendingDuration pending, so that replication overlaps the apply step.
-	// The throttle measures the wait that this causes.
-	maxPendingDuration = 16 * time.Millisecond
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
 	tailInterval = 2 * time.Millisecond
 	idleInterval = 10 * time.Millisecond
@@ -56,8 +53,6 @@ func (d *moveDestination) getLag(move domain.MoveID) time.Duration {
 
 // importWindow tracks the chunks that have been proposed and not yet applied.
 type importWindow struct {
-	// scanRate is the throttle's rate in bytes per second, or zero after the scan.
-	scanRate     float64
 	pendingCount int
 	pendingBytes int64
 	// minLatency is that of the fastest import, so it excludes the wait behind others. It is zero before the first.
@@ -67,7 +62,7 @@ type importWindow struct {
 }
 
 func (w *importWindow) getByteLimit() int64 {
-	return int64(min(max(maxPendingBytes, w.scanRate*maxPendingDuration.Seconds(), slowCommitBytesPerSecond*w.minLatency.Seconds()), maxDistantPendingBytes))
+	return min(max(maxPendingBytes, int64(slowCommitBytesPerSecond*w.minLatency.Seconds())), maxDistantPendingBytes)
 }
 
 // waitForCount waits until at most count chunks and less than getByteLimit are pending, and
@@ -115,10 +110,9 @@ func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline
 		}
 		if reply.Progress.Through == 0 {
 			exports.throttle.recordLatencies(d.loop.GetTime(), reply.CommitLatency, d.probeCommitLatency())
-			window.scanRate = exports.throttle.rate
 			maxPendingCount = int(maxPendingScanCount * window.getByteLimit() / maxPendingBytes)
 		} else {
-			window.scanRate, maxPendingCount = 0, maxPendingTailCount
+			maxPendingCount = maxPendingTailCount
 		}
 		isLast, startTime := reply.IsLast, result.startTime
 		recordProgress := func() {
