@@ -2,7 +2,8 @@
 """Write the cluster file of a multi-machine test. The other scripts read it.
 
 The file is JSON, which `kshard node` reads as YAML. A host that is listed N times runs N processes,
-except that a storage host's coordinator runs in its first storage process.
+except that a storage host's coordinator runs in its first storage process. No two processes have the same ports,
+so loopback addresses can stand in for machines.
 """
 
 import argparse
@@ -11,6 +12,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any, NotRequired, TypedDict
 
+DEFAULT_FIRST_PORT = 7000
 PORTS_PER_NODE = 3
 ZONE_COUNT = 3
 COORDINATOR_ONLY = ["coordinator"]
@@ -38,12 +40,21 @@ def read_nodes(path: Path, *, host: str | None = None, role: str | None = None) 
     return [node for node in nodes if host in (None, get_host(node)) and role in (None, *node["roles"])]
 
 
-def build_nodes(hosts_by_role: dict[str, list[str]], first_port: int) -> list[Node]:
-    """Number the processes from 1. All processes of a host are in one zone."""
+def list_hosts(path: Path, role: str | None = None) -> list[str]:
+    """Return the machines that run a node with role, each once, in the order of the cluster file at path."""
+    return list(dict.fromkeys(map(get_host, read_nodes(path, role=role))))
+
+
+def build_nodes(hosts_by_role: dict[str, list[str]], first_port: int = DEFAULT_FIRST_PORT) -> list[Node]:
+    """Number the processes from 1. The hosts of each role take the zones in rotation.
+
+    A host's further gateways take the following zones, so that its clients keep an endpoint when a zone is lost.
+    """
     nodes: list[Node] = []
-    process_counts: Counter[str] = Counter()
-    zones: dict[str, str] = {}
+    gateway_counts: Counter[str] = Counter()
+    zone_indexes: dict[str, int] = {}
     for role, hosts in hosts_by_role.items():
+        zone_indexes = {host: index for index, host in enumerate(dict.fromkeys(hosts))} | zone_indexes
         for host in hosts:
             coordinator = next(
                 (node for node in nodes if (get_host(node), node["roles"]) == (host, COORDINATOR_ONLY)), None
@@ -51,17 +62,18 @@ def build_nodes(hosts_by_role: dict[str, list[str]], first_port: int) -> list[No
             if role == "storage" and coordinator:
                 coordinator["roles"].append(role)
                 continue
-            port = first_port + PORTS_PER_NODE * process_counts[host]
-            process_counts[host] += 1
+            port = first_port + PORTS_PER_NODE * len(nodes)
+            zone_index = zone_indexes[host] + (gateway_counts[host] if role == "gateway" else 0)
             node = Node(
                 id=len(nodes) + 1,
                 roles=[role],
-                zone=zones.setdefault(host, f"zone-{len(zones) % ZONE_COUNT}"),
+                zone=f"zone-{zone_index % ZONE_COUNT}",
                 peer_address=f"{host}:{port}",
                 metrics_address=f"127.0.0.1:{port + 1}",
             )
             if role == "gateway":
                 node["client_address"] = f"{host}:{port + 2}"
+                gateway_counts[host] += 1
             nodes.append(node)
     return nodes
 
@@ -73,7 +85,7 @@ def main() -> None:
         parser.add_argument(flag, nargs="+", required=True, metavar="HOST")
     parser.add_argument("--name", default="benchmark")
     parser.add_argument("--shards", type=int, required=True)
-    parser.add_argument("--first-port", type=int, default=7000)
+    parser.add_argument("--first-port", type=int, default=DEFAULT_FIRST_PORT)
     parser.add_argument("--settings", type=json.loads, default={}, help="the file's settings, as a JSON object")
     arguments = parser.parse_args()
     # Storage comes last, so that adding storage hosts changes no ID.

@@ -16,9 +16,9 @@ from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
-from cluster_file import get_host, read_nodes
-from monitor import DEFAULT_INTERVAL_SECONDS, DEFAULT_PORT, download_file
-from timeline import Report, print_percentiles, print_timelines
+from cluster_file import get_host, list_hosts, read_nodes
+from monitor import CLIENT_PROGRAMS, DEFAULT_INTERVAL_SECONDS, DEFAULT_PORT, download_file
+from timeline import Report, print_percentiles, print_periods, print_timelines
 
 Sample = dict[str, float]
 DOWNLOAD_CONCURRENCY = 64
@@ -54,6 +54,17 @@ def print_steal_timeline(machines: list[list[Sample]], start: float, end: float,
     print("stolen from one machine:", *(f"{max(cores):.1f}" for cores in intervals))
 
 
+def print_cores(usages: list[Sample], roles: list[str]) -> None:
+    """Print the cores of all machines together, by role and by client program."""
+
+    def sum_cores(name: str) -> float:
+        return sum(usage.get(f"rate:cores {name}", 0) for usage in usages)
+
+    node_cores, client_cores = sum(map(sum_cores, roles)), sum(map(sum_cores, CLIENT_PROGRAMS))
+    print(f"cores: {node_cores:.1f} in kshard, {sum_cores('busy') - client_cores:.1f} in everything but the clients")
+    print("cores by role:", ", ".join(f"{name} {sum_cores(name):.2f}" for name in (*roles, *CLIENT_PROGRAMS, "stolen")))
+
+
 def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None:
     """Print the sum, median and maximum of each counter over the machines of each role."""
     roles_by_host: dict[str, set[str]] = defaultdict(set)
@@ -75,11 +86,8 @@ def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None
         print_steal_timeline(list(samples_by_host.values()), start, end, arguments.timeline_step)
     for host, usage in usages_by_host.items():
         usages_by_role["+".join(sorted(roles_by_host[host]))] += [usage] if usage else []
-    busy, own, generators, api_servers = (
-        sum(usage.get(f"rate:cores {name}", 0) for usage in usages_by_host.values())
-        for name in ("busy", "kshard", "kshard-bench", "kube-apiserver")
-    )
-    print(f"cores: {own:.1f} in kshard, {busy - generators - api_servers:.1f} in everything but the clients")
+    roles = sorted({"+".join(node["roles"]) for node in read_nodes(arguments.cluster_file)})
+    print_cores(list(usages_by_host.values()), roles)
     stolen = sorted(((usage.get("rate:cores stolen", 0), host) for host, usage in usages_by_host.items()), reverse=True)
     print("most cores stolen:", ", ".join(f"{host} {cores:.1f}" for cores, host in stolen[:5]))
     for role, usages in usages_by_role.items():
@@ -121,7 +129,7 @@ def collect_run(arguments: argparse.Namespace) -> int:
     """Wait for every process of the run, and return the exit status of the joint check."""
     directory: Path = arguments.output_directory / f"{arguments.name}-collected"
     directory.mkdir(parents=True, exist_ok=True)
-    hosts = [get_host(node) for node in read_nodes(arguments.cluster_file, role="gateway")]
+    hosts = list_hosts(arguments.cluster_file, "gateway")
 
     def download_results(index: int) -> Report:
         for name in (f"report-{index}.json", f"summary-{index}.bin"):
@@ -138,6 +146,7 @@ def collect_run(arguments: argparse.Namespace) -> int:
     print(f"{arguments.name}: started at {min(starts):.0f}, within {max(starts) - min(starts):.1f} s")
     print_reports(reports)
     print_percentiles(reports)
+    print_periods(reports, arguments.period_starts)
     if arguments.timeline_step:
         print_timelines(reports, arguments.timeline_step)
     warmup_seconds, measured_seconds = reports[0]["warmup_seconds"], reports[0]["measured_seconds"]
@@ -159,6 +168,7 @@ def main() -> int:
     parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for a process's report")
     parser.add_argument("--timeline-step", type=int, help="also print latencies and stolen cores per this many seconds")
     parser.add_argument("--max-history-age", help="for `kshard-bench check`, such as 3m; default: as in the run")
+    parser.add_argument("--period-starts", type=int, nargs="*", default=[], help="seconds of the measured time")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--name", help="name of the run, as given to run_load.py")
     source.add_argument("--idle-seconds", type=float)

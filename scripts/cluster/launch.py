@@ -11,6 +11,7 @@ import signal
 import struct
 import subprocess
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,19 @@ from cluster_file import Node, read_nodes
 
 FLOCK_FORMAT = "hhqqi"  # struct flock on 64-bit Linux
 POLL_SECONDS = 0.02
+MIN_MEMORY_LIMIT_MIB = 256
+MIN_THREAD_COUNT = 2
+
+
+def start_detached(
+    command: list[str], log_path: Path, environment: dict[str, str] | None = None
+) -> subprocess.Popen[bytes]:
+    """Start command in its own session, with environment added to that of this process."""
+    with log_path.open("ab") as log:
+        variables = os.environ | (environment or {})
+        return subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=variables, start_new_session=True
+        )
 
 
 @dataclass(frozen=True)
@@ -28,6 +42,7 @@ class LocalNode:
     data_directory: Path
     log_path: Path
     command: list[str]
+    environment: dict[str, str]
 
     def find_pid(self) -> int | None:
         """Return the process that holds the lock of the data directory."""
@@ -42,8 +57,7 @@ class LocalNode:
     def start_process(self) -> None:
         """Start the node in the background, unless it runs."""
         if self.find_pid() is None:
-            with self.log_path.open("ab") as log:
-                subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            start_detached(self.command, self.log_path, self.environment)
 
     def send_signal(self, number: signal.Signals) -> bool:
         """Signal the node, and return whether it was running."""
@@ -54,9 +68,31 @@ class LocalNode:
 
     def stop_process(self, number: signal.Signals) -> None:
         """Signal the node and wait until it has exited."""
-        self.send_signal(number)
-        while self.find_pid() is not None:
+        stop_nodes([self], number)
+
+
+def stop_nodes(nodes: Iterable[LocalNode], number: signal.Signals) -> None:
+    """Signal all nodes at once, and wait until they have exited."""
+    for node in [node for node in nodes if node.send_signal(number)]:
+        while node.find_pid() is not None:
             time.sleep(POLL_SECONDS)
+
+
+def terminate_process(pid_path: Path, word: str) -> bool:
+    """Stop the process in pid_path with SIGTERM if its command line contains word, and return whether it ran."""
+
+    def is_running() -> bool:
+        try:
+            return word.encode() in Path(f"/proc/{pid_path.read_text()}/cmdline").read_bytes()
+        except OSError:
+            return False
+
+    was_running = is_running()
+    if was_running:
+        os.kill(int(pid_path.read_text()), signal.SIGTERM)
+    while is_running():
+        time.sleep(POLL_SECONDS)
+    return was_running
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
@@ -66,7 +102,7 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--kshard", type=Path, required=True, help="path of the kshard program")
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--memory-limit", help="memory budget of each process, such as 2GiB")
+    parser.add_argument("--memory-limit", help="memory budget of each process; default: a share of the machine's")
     parser.add_argument("--pki-directory", type=Path, help="output of `kshard certs`, which enables mutual TLS")
 
 
@@ -85,7 +121,13 @@ def list_node_tls_flags(pki_directory: Path | None, node_id: int) -> list[str]:
 
 
 def list_local_nodes(arguments: argparse.Namespace) -> list[LocalNode]:
-    """Return the nodes of arguments.host."""
+    """Return the nodes of arguments.host. If there are several, they divide its memory and processors."""
+    nodes = read_nodes(arguments.cluster_file, host=arguments.host)
+    memory_limit, environment = arguments.memory_limit, {}
+    if len(nodes) > 1:
+        memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        memory_limit = memory_limit or f"{max(memory_bytes // 2**20 // 2 // len(nodes), MIN_MEMORY_LIMIT_MIB)}MiB"
+        environment = {"GOMAXPROCS": str(max(len(os.sched_getaffinity(0)) // len(nodes), MIN_THREAD_COUNT))}
 
     def describe_node(node: Node) -> LocalNode:
         data_directory = arguments.data_directory / str(node["id"])
@@ -95,11 +137,12 @@ def list_local_nodes(arguments: argparse.Namespace) -> list[LocalNode]:
         for flag, address in (("peer", node["peer_address"]), ("client", node.get("client_address"))):
             if address:
                 command.append(f"--listen-{flag}=0.0.0.0:{address.rpartition(':')[2]}")
-        if arguments.memory_limit:
-            command.append(f"--memory-limit={arguments.memory_limit}")
-        return LocalNode(node["id"], data_directory, arguments.output_directory / f"node-{node['id']}.log", command)
+        if memory_limit:
+            command.append(f"--memory-limit={memory_limit}")
+        log_path = arguments.output_directory / f"node-{node['id']}.log"
+        return LocalNode(node["id"], data_directory, log_path, command, environment)
 
-    return [describe_node(node) for node in read_nodes(arguments.cluster_file, host=arguments.host)]
+    return [describe_node(node) for node in nodes]
 
 
 def main() -> None:

@@ -7,9 +7,11 @@ The server is read-only and has no authentication. collect.py and run_load.py do
 import argparse
 import contextlib
 import functools
+import http.client
 import json
 import os
 import shutil
+import ssl
 import threading
 import time
 import urllib.request
@@ -17,13 +19,15 @@ from collections import Counter
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from cluster_file import read_nodes
+from cluster_file import Node, read_nodes
 
 DEFAULT_PORT = 6999
 DEFAULT_INTERVAL_SECONDS = 5
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 POLL_SECONDS = 0.5
+PID_FILE_NAME = "monitor.pid"
+CLIENT_PROGRAMS = ("kshard-bench", "kube-apiserver", "kshard-apiserver", "run_apiserver.py", "backup")
 
 
 def download_file(host: str, port: int, path: str, timeout: float, method: str = "GET") -> bytes:
@@ -55,18 +59,27 @@ def read_machine_counters() -> dict[str, float]:
     }
 
 
-def read_process_counters(programs: list[str]) -> dict[str, float]:
-    """Return the cumulative CPU seconds, resident memory and open descriptors of each program's processes."""
+def classify_process(command: list[str], names_by_flag: dict[str, str]) -> str | None:
+    """Return the name under which a process with these arguments is counted: a node's roles, or a client program."""
+    if name := next((names_by_flag[word] for word in command if word in names_by_flag), None):
+        return name
+    words = [Path(word).name for word in command[:2]]
+    return next((name for name in CLIENT_PROGRAMS for word in words if word.startswith(name)), None)
+
+
+def read_process_counters(nodes: list[Node], data_directory: Path) -> dict[str, float]:
+    """Return the cumulative CPU seconds, resident memory and open descriptors of each role and client program."""
+    names_by_flag = {f"--data-dir={data_directory / str(node['id'])}": "+".join(node["roles"]) for node in nodes}
     counters: dict[str, float] = {}
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):  # The process has exited.
-            name, _, remainder = path.read_text().partition("(")[2].rpartition(")")
-            if name not in programs:
+            name = classify_process(path.with_name("cmdline").read_text(errors="replace").split("\0"), names_by_flag)
+            if name is None:
                 continue
-            fields = remainder.split()
+            fields = path.read_text().rpartition(")")[2].split()
             for key, value in (
                 (f"rate:cores {name}", (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND),
-                (f"rate:cores {name} in kernel", int(fields[12]) / TICKS_PER_SECOND),
+                (f"rate:kernel cores {name}", int(fields[12]) / TICKS_PER_SECOND),
                 (f"gauge:MiB {name}", int(fields[21]) * PAGE_SIZE / 2**20),
                 (f"gauge:descriptors {name}", sum(1 for _ in path.with_name("fd").iterdir())),
             ):
@@ -74,11 +87,22 @@ def read_process_counters(programs: list[str]) -> dict[str, float]:
     return counters
 
 
-def read_node_counters(metrics_addresses: list[str]) -> dict[str, float]:
+def create_metrics_context(pki_directory: Path) -> ssl.SSLContext:
+    """Return the TLS settings for the nodes' metrics."""
+    context = ssl.create_default_context(cafile=pki_directory / "ca.crt")
+    context.load_cert_chain(pki_directory / "metrics.crt", pki_directory / "metrics.key")
+    return context
+
+
+def read_node_counters(nodes: list[Node], context: ssl.SSLContext | None) -> dict[str, float]:
     """Return the sums of the nodes' peer traffic counters."""
     counters: Counter[str] = Counter()
-    for address in metrics_addresses:
-        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/metrics", timeout=1) as response:
+    for node in nodes:
+        url = f"{'https' if context else 'http'}://{node['metrics_address']}/metrics"
+        with (
+            contextlib.suppress(OSError, http.client.HTTPException),  # The node is down.
+            urllib.request.urlopen(url, timeout=1, context=context) as response,
+        ):
             for line in response.read().decode().splitlines():
                 name, _, value = line.partition(" ")
                 if name.startswith("kshard_peer_") and name.endswith("_total"):
@@ -95,19 +119,25 @@ def main() -> None:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--port", type=int, default=DEFAULT_PORT)
     parser.add_argument("--interval", type=float, default=DEFAULT_INTERVAL_SECONDS, help="seconds between two samples")
-    parser.add_argument("--programs", nargs="+", default=["kshard", "kshard-bench", "kube-apiserver"])
+    parser.add_argument("--pki-directory", type=Path, help="as for launch.py")
     arguments = parser.parse_args()
+    context = create_metrics_context(arguments.pki_directory) if arguments.pki_directory else None
     handler = functools.partial(SimpleHTTPRequestHandler, directory=str(arguments.output_directory))
     ThreadingHTTPServer.request_queue_size = 256
     server = ThreadingHTTPServer((arguments.host, arguments.port), handler)
+    (arguments.output_directory / PID_FILE_NAME).write_text(str(os.getpid()))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     while True:
-        addresses = []
+        nodes = []
         with contextlib.suppress(OSError, ValueError):  # The cluster is being replaced.
-            addresses = [node["metrics_address"] for node in read_nodes(arguments.cluster_file, host=arguments.host)]
-        sample = {"time": time.time()} | read_machine_counters() | read_process_counters(arguments.programs)
-        sample |= read_node_counters(addresses)
-        sample["gauge:MiB on disk"] = shutil.disk_usage(arguments.data_directory).used / 2**20
+            nodes = read_nodes(arguments.cluster_file, host=arguments.host)
+        sample = (
+            {"time": time.time()} | read_machine_counters() | read_process_counters(nodes, arguments.data_directory)
+        )
+        sample |= read_node_counters(nodes, context)
+        disk_usage = shutil.disk_usage(arguments.data_directory)
+        sample["gauge:MiB on disk"] = disk_usage.used / 2**20
+        sample["gauge:percent of disk"] = 100 * disk_usage.used / (disk_usage.used + disk_usage.free)
         with (arguments.output_directory / "samples.jsonl").open("a") as output:
             print(json.dumps(sample), file=output)
         time.sleep(arguments.interval)

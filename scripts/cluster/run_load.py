@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run one kshard-bench process beside each gateway of this machine. Run it on all gateway machines.
+"""Run one kshard-bench process on this machine's gateways. Run it on all gateway machines.
 
 Arguments after -- go to kshard-bench, starting with the subcommand. Each process writes
 report-INDEX.json, log-INDEX.txt and, except for `load`, summary-INDEX.bin under the run's name.
@@ -9,14 +9,13 @@ import argparse
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster_file import get_host, read_nodes
+from cluster_file import list_hosts, read_nodes
 from monitor import DEFAULT_PORT, download_file
 
-START_TIMEOUT_SECONDS = 600
-FINISH_TIMEOUT_SECONDS = 600
+START_TIMEOUT_SECONDS = 3600
+FINISH_TIMEOUT_SECONDS = 3600
 
 
 def run_generator(command: list[str], directory: Path, index: int) -> int:
@@ -29,7 +28,7 @@ def run_generator(command: list[str], directory: Path, index: int) -> int:
 
 
 def main() -> int:
-    """Wait for the processes of all machines, and return the highest exit status of the local ones."""
+    """Wait for the processes of all machines, and return the exit status of the local one."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster-file", type=Path, required=True)
     parser.add_argument("--host", required=True, help="this machine's name in the cluster file")
@@ -40,33 +39,30 @@ def main() -> int:
     parser.add_argument("--start-delay", type=float, default=10, help="seconds for the initial list of all objects")
     parser.add_argument("bench_arguments", nargs="+")
     arguments = parser.parse_args()
-    gateways = read_nodes(arguments.cluster_file, role="gateway")
+    hosts = list_hosts(arguments.cluster_file, "gateway")
     directory: Path = arguments.output_directory / arguments.name
     directory.mkdir(parents=True)
 
     # The first gateway's machine chooses the start, so the machines' wall clocks must agree.
-    first_host = get_host(gateways[0])
+    first_host = hosts[0]
     if arguments.host == first_host:
         (directory / "start.partial").write_text(str(time.time() + arguments.start_delay))
         (directory / "start.partial").rename(directory / "start")
     start = float(download_file(first_host, arguments.monitor_port, f"{arguments.name}/start", START_TIMEOUT_SECONDS))
 
-    def run_local_generator(index: int) -> int:
-        port = gateways[index]["client_address"].rpartition(":")[2]
-        command = [str(arguments.kshard_bench), *arguments.bench_arguments, "--output=json"]
-        command += [f"--endpoints=127.0.0.1:{port}", f"--process-index={index}", f"--process-count={len(gateways)}"]
-        if arguments.bench_arguments[0] != "load":
-            command += ["--strict-revisions", f"--summary={directory}/summary-{index}.bin"]
-            command.append(f"--start-delay={max(start - time.time(), 0):.3f}s")
-        return run_generator(command, directory, index)
-
-    indexes = [index for index, gateway in enumerate(gateways) if get_host(gateway) == arguments.host]
-    with ThreadPoolExecutor(max(len(indexes), 1)) as executor:
-        status = max(executor.map(run_local_generator, indexes), default=0)
+    index = hosts.index(arguments.host)
+    gateways = read_nodes(arguments.cluster_file, host=arguments.host, role="gateway")
+    command = [str(arguments.kshard_bench), *arguments.bench_arguments, "--output=json"]
+    command += [f"--process-index={index}", f"--process-count={len(hosts)}"]
+    command.append(f"--endpoints={','.join(gateway['client_address'] for gateway in gateways)}")
+    if arguments.bench_arguments[0] != "load":
+        command += ["--strict-revisions", f"--summary={directory}/summary-{index}.bin"]
+        command.append(f"--start-delay={max(start - time.time(), 0):.3f}s")
+    status = run_generator(command, directory, index)
     # A run that began while another machine still wrote would report those writes as violations.
-    for index, gateway in enumerate(gateways):
+    for index, host in enumerate(hosts):
         path = f"{arguments.name}/report-{index}.json"
-        download_file(get_host(gateway), arguments.monitor_port, path, FINISH_TIMEOUT_SECONDS, method="HEAD")
+        download_file(host, arguments.monitor_port, path, FINISH_TIMEOUT_SECONDS, method="HEAD")
     return status
 
 

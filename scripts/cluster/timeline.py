@@ -4,10 +4,12 @@ import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Any
 
 Report = dict[str, Any]
 Histogram = Counter[int]
+MAX_ERROR_SECOND_COUNT = 50
 SLO_LIMITS_MS = {"read": 25, "write": 50, "write_to_watcher": 50}
 
 
@@ -57,11 +59,30 @@ def print_percentiles(reports: list[Report]) -> None:
         )
 
 
+def print_periods(reports: list[Report], start_seconds: list[int]) -> None:
+    """Print p99, the highest latency and the errors of the periods that begin at 0 and at each of start_seconds."""
+    end_second = math.ceil(reports[0]["measured_seconds"])
+    boundaries = sorted({0, end_second, *(second for second in start_seconds if 0 < second < end_second)})
+    entries = {operation: list_measured_entries(reports, operation) for operation in SLO_LIMITS_MS}
+    for start, end in pairwise(boundaries):
+        results = []
+        for operation in SLO_LIMITS_MS:
+            selected = [entry for entry in entries[operation] if start <= entry["second"] < end]
+            histogram = merge_histograms(selected, end_second)[0]
+            latencies = f"{compute_quantile(histogram, 0.99)}/{compute_quantile(histogram, 1)}"
+            results.append(f"{operation} {latencies} ({sum(entry['errors'] for entry in selected)} errors)")
+        print(f"seconds {start} to {end}, p99/max ms:", ", ".join(results))
+
+
 def print_timelines(reports: list[Report], step: int) -> None:
     """Print the p99 and the highest latency of each operation and type group for every step seconds."""
     indexes = range(math.ceil(reports[0]["measured_seconds"] / step))
     for operation in SLO_LIMITS_MS:
         entries = list_measured_entries(reports, operation)
+        error_counts: Counter[int] = Counter()
+        for entry in entries:
+            error_counts[entry["second"]] += entry["errors"]
+        print(f"{operation} errors by second:", dict(sorted((+error_counts).items())[:MAX_ERROR_SECOND_COUNT]))
         for group in ["all", *sorted({entry["group"] for entry in entries})]:
             selected = [entry for entry in entries if group in ("all", entry["group"])]
             histograms = merge_histograms(selected, step)
