@@ -32,7 +32,7 @@ class Layout:
 
 
 LAYOUTS = {
-    "hour": Layout(6, 6, 24, 24, 16, 4, "--start-delay=90 --event-delay=190 --move-shard-count=8 --timeline-step=60"),
+    "hour": Layout(6, 6, 24, 24, 16, 5, "--start-delay=90 --event-delay=190 --move-shard-count=8 --timeline-step=60"),
     "headroom": Layout(21, 21, 36, 36, 48, 0, "--objects=50000000 --scale=4 --start-delay=300 --timeline-step=10"),
     "many-nodes": Layout(15, 80, 24, 915, 305, 0, "--start-delay=180 --event-delay=130"),
 }
