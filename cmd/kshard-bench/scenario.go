@@ -53,6 +53,8 @@ func addScenarioFlags(command *cobra.Command, c *workload.Config) {
 	flags.IntVar(&c.ChurnWorkers, "churn-workers", c.ChurnWorkers, "clients that empty and refill namespaces")
 	flags.StringVar(&c.FullListType, "list-type", c.FullListType, "type that one client lists repeatedly in full")
 	flags.IntVar(&c.FullListPageSize, "list-page-size", 0, "limit of each page of --list-type (default --page-size)")
+	flags.DurationVar(&c.FullListAt, "list-at", 0, "time after the start of the load at which the lists of --list-type begin (default --warmup)")
+	flags.IntVar(&c.FullListCount, "list-count", 0, "number of complete lists of --list-type; 0 is no limit")
 	flags.DurationVar(&c.RestartAt, "restart-at", c.RestartAt, "time after the start of the load at which all watch streams drop; 0 disables")
 	flags.DurationVar(&c.RestartDowntime, "restart-downtime", c.RestartDowntime, "time until the dropped streams resume")
 	flags.DurationVar(&c.StormAt, "storm-at", c.StormAt, "time after the start of the load at which all watches relist; 0 disables")

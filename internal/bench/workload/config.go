@@ -109,6 +109,10 @@ type Config struct {
 	FullListType string
 	// FullListPageSize replaces PageSize for those lists, unless it is 0.
 	FullListPageSize int
+	// Those lists begin at FullListAt after the start of the load, but not during the warm-up.
+	FullListAt time.Duration
+	// FullListCount is the number of complete lists after which they end. 0 is no limit.
+	FullListCount int
 	// At RestartAt after the start of the load, every watch stream is dropped. It resumes
 	// on another endpoint after RestartDowntime. 0 disables this.
 	RestartAt, RestartDowntime time.Duration
@@ -204,6 +208,7 @@ func (c *Config) validate() error {
 	for name, value := range map[string]float64{
 		"read rate": c.ReadRate, "write rate": c.WriteRate, "watch count": float64(c.WatchCount), "page size": float64(c.PageSize),
 		"clients per server": float64(c.ClientsPerServer), "warmup": c.Warmup.Seconds(), "max history age": c.MaxHistoryAge.Seconds(),
+		"list count": float64(c.FullListCount),
 	} {
 		require(value >= 0, name, value, "at least 0")
 	}
@@ -213,7 +218,7 @@ func (c *Config) validate() error {
 	} {
 		require(value >= 0 && value <= 1, name, value, "0 to 1")
 	}
-	for name, value := range map[string]time.Duration{"restart time": c.RestartAt, "storm time": c.StormAt} {
+	for name, value := range map[string]time.Duration{"restart time": c.RestartAt, "storm time": c.StormAt, "list time": c.FullListAt} {
 		require(value < c.Warmup+c.Duration, name, value, "less than warmup + duration")
 	}
 	return errors.Join(problems...)

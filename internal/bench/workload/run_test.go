@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,6 +150,17 @@ func TestRunDetectsFaultyStores(t *testing.T) {
 			assert.Contains(t, report.Check.ViolationCounts, rule)
 		})
 	}
+}
+
+func TestFullListsHonorStartTimeAndCount(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.Warmup, config.Duration = 0, 3*time.Second
+	config.FullListType, config.FullListAt, config.FullListCount = dataset.Pods, 1500*time.Millisecond, 1
+	report := runAndVerify(t, config)
+	assert.Len(t, report.FullLists, 1)
+	index := slices.IndexFunc(report.Timeline, func(entry TimelineEntry) bool { return entry.Operation == FullListPage })
+	require.GreaterOrEqual(t, index, 0)
+	assert.Positive(t, report.Timeline[index].Second)
 }
 
 func TestProcessesAreCheckedTogether(t *testing.T) {

@@ -35,7 +35,7 @@ func (r *runner) startScenarios(ctx context.Context) {
 		})
 	}
 	if config.FullListType != "" {
-		startAt(config.Warmup, func() { r.runFullLists(ctx) })
+		startAt(max(config.Warmup, config.FullListAt), func() { r.runFullLists(ctx) })
 	}
 	namespaces := map[string][]dataset.Span{}
 	for _, group := range r.listableGroups {
@@ -60,6 +60,9 @@ func (r *runner) runFullLists(ctx context.Context) {
 	for server := uint32(0); ctx.Err() == nil; server++ {
 		if result, err := r.listRange(ctx, operationFullList, r.getStore(bounds.Type, server), bounds, r.getTime()); err == nil {
 			r.fullLists = append(r.fullLists, result)
+			if len(r.fullLists) == r.config.FullListCount {
+				return
+			}
 		} else {
 			etcdconn.WaitForDelay(ctx, retryDelay)
 		}
