@@ -6,7 +6,7 @@ State: prepared and rehearsed at a small size. None has run. All sizes below are
 ## The questions
 
 1. **Does the documented deployment hold the reference load for an hour,** with TLS and default settings, real API servers and a continuous backup, through a
-   move of events and leases, a storm and a power cut? One machine lacks the disk for 30 minutes of history.
+   move of events and leases, lists of 4M pods, a storm and a power cut? One machine lacks the disk for 30 minutes of history.
 2. **Does it hold four times that load for ten minutes,** with 50M objects and 30,000 watches, on at most 4.5 times the cores? That is more than one machine's 32 cores.
 3. **Do 1,000 nodes hold the reference load over a real network,** before the loss of a zone and from 5 s after its loss and its return? On one machine they saturate at 7,000 operations/s.
 
@@ -24,22 +24,21 @@ would void the default retention. Less 2 GB of log, a storage machine thus holds
 | Shards | 16, and 8 for the move | 48 | 305 |
 | Object store for the backup | 5 of 2 | | |
 | Machines; cores | 41; 166 | 63; 336 | 45; 336 |
-| Minutes, with the start, the fill and the check | 100 | 40 | 30 |
-| Core-hours | 277 | 224 | 168 |
+| Minutes, with the start, the fill and the check | 95 | 40 | 30 |
+| Core-hours | 263 | 224 | 168 |
 
-That is 670 core-hours. One piece of work may use 1,000 and the project 6,000, so one failed run can be repeated, but not all three.
+That is 655 core-hours. One piece of work may use 1,000 and the project 6,000, so one failed run can be repeated, but not all three.
 
 - **Disk sets the storage machines of runs 1 and 2.** Even shards would need 18 and 30. The move takes events and leases off some machines and spreads them
   over all, so the fullest holds a fifth of the history, and 2 GB of objects: 15.6 GB. That leaves almost no margin. The result has each role's fullest disk.
 - **Events and leases move to eight new shards, not one.** Their 35 minutes of history are 41 GB a replica, which no machine holds. They move in the third minute.
-- **A generator records 53 bytes for each request and event,** 57 GB in the hour, or 10 GB on each of six machines. Run 2 keeps the 30,000 operations/s a machine.
+- **A generator records 53 bytes for each request and event,** 57 GB in the hour, or 10 GB on each of six machines. Each list of 4M pods adds 212 MB, so there are only three. Run 2 keeps the 30,000 operations/s a machine.
 - **The backup writes about 75 GB in the hour:** 45 GB of changes and five bases of 6 GB. That excludes a file location, so SeaweedFS joins five disks.
 - **The cores of run 3 are a guess.** 305 shards and 80 gateways share few packets, so the load is about 500,000 messages/s. At 16,000 a core, sent and received, that is 60 cores
   before any other work.
 
 ## What the runs do not show
 
-- `kshard-bench` lists a type from the start of a load to its end, and records 212 MB for each list of 4M pods. The list is therefore its own load, directly after the hour.
 - The storm makes all watches relist. Their revisions have not expired, which only [`TestExpiredWatchesRelist`](../docs/performance.md#expired-watches) stages.
 - The part of a disk that loses unsynced writes in a power cut has only 8 GiB. With the data outside it, the cut ends the processes without closing their connections, but the page cache survives.
 - The zone is lost by SIGKILL, so peers get resets. Each gateway machine has gateways of all three zones, because a generator's traffic to another machine would cost more than kshard's own.
@@ -49,3 +48,5 @@ That is 670 core-hours. One piece of work may use 1,000 and the project 6,000, s
 
 `scripts/cluster/rehearse.sh` ran each on 3 cores, with 20,000 objects, 700 operations/s and 14 to 24 nodes. No check found a violation or a wrong answer.
 The zone's loss failed three of the generators' writes, on the killed gateways, and one request of each API server.
+
+With equal ports on all its machines, SeaweedFS created every volume on the first one's disk, while its status listed them on all. With other ports, 12 volumes were on three disks.

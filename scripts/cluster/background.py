@@ -40,7 +40,9 @@ def wait_for_step(arguments: argparse.Namespace) -> int:
     """Print the step's output, and return its exit status, or RUNNING_STATUS after arguments.timeout seconds."""
     log_path = get_log_path(arguments)
     status_path, deadline = log_path.with_suffix(".status"), time.monotonic() + arguments.timeout
-    while log_path.exists() and not status_path.exists() and time.monotonic() < deadline:
+    if not log_path.exists():
+        sys.exit(f"{log_path} does not exist: no step with --name {arguments.name} ran with --background")
+    while not status_path.exists() and time.monotonic() < deadline:
         time.sleep(0.5)
     status = int(status_path.read_text()) if status_path.exists() else RUNNING_STATUS
     print(log_path.read_text(), end="")

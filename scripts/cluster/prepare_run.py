@@ -36,7 +36,10 @@ LAYOUTS = {
     "headroom": Layout(21, 21, 36, 36, 48, 0, "--objects=50000000 --scale=4 --start-delay=300 --timeline-step=10"),
     "many-nodes": Layout(15, 80, 24, 915, 305, 0, "--start-delay=180 --event-delay=130"),
 }
-SMALL_FLAGS = "--objects=20000 --start-delay=12 --event-delay=13 --storm-delay=25 --downtime=8 --memory-limit=256MiB"
+SMALL_FLAGS = (
+    "--objects=20000 --scale=0.004 --memory-limit=256MiB --move-shard-count=2 --timeline-step=5"
+    " --start-delay=12 --event-delay=13 --list-delay=20 --storm-delay=25 --downtime=8"
+)
 
 
 def shrink_layout(layout: Layout) -> Layout:
@@ -50,7 +53,7 @@ def shrink_layout(layout: Layout) -> Layout:
         storage_count=12 if has_shared_machines else 6,
         shard_count=4,
         object_store_machine_count=min(layout.object_store_machine_count, 2),
-        flags=f"{layout.flags} {SMALL_FLAGS} --scale=0.004 --move-shard-count=2 --timeline-step=5",
+        flags=f"{layout.flags} {SMALL_FLAGS}",
     )
 
 

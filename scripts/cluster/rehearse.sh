@@ -48,7 +48,6 @@ hour)
   sleep 3
   run_on_host "${storage_hosts[0]}" start
   run_on_all_hosts wait --name hour
-  run_step list -- --duration 12s --watches 300 --api-servers 4
   run_step verify-backup
   ;;
 headroom) run_step peak -- --duration 15s --watches 1000 --api-servers 4 ;;

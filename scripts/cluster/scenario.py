@@ -47,7 +47,7 @@ MOVED_TYPES = ("leases", "events")
 REFERENCE_FLAGS = f"--api-servers=80 --keys-only-snapshots --warmup={WARMUP_SECONDS}s --compact-interval=1m"
 SCENARIO_FLAGS = {
     "peak": "--duration=15m",
-    "hour": "--duration=1h --compact-interval=5m",
+    "hour": "--duration=1h --compact-interval=5m --list-type=pods --list-page-size=5000 --list-count=3",
     "restart": "--duration=45s --restart-downtime=5s",
     "storm": "--duration=15m",
     "list": "--duration=2m --list-type=pods --page-size=5000",
@@ -329,8 +329,8 @@ class Machine:
         if arguments.step == "storm":
             bench_arguments.append(f"--storm-at={arguments.event_delay}s")
         if arguments.step == "hour":
-            bench_arguments.append(f"--storm-at={arguments.storm_delay}s")
-        if arguments.step == "list" and not self.is_first:
+            bench_arguments += [f"--list-at={arguments.list_delay}s", f"--storm-at={arguments.storm_delay}s"]
+        if arguments.step in ("list", "hour") and not self.is_first:
             bench_arguments.append("--list-type=")
         flags = [f"--name={arguments.name}", f"--start-delay={arguments.start_delay}"]
         if not self.nodes:
@@ -354,7 +354,7 @@ class Machine:
         """Print and save the results of all machines, and return the exit status of their checks."""
         arguments = self.arguments
         if arguments.step == "hour":
-            self.event_times.append(start_time + arguments.storm_delay)
+            self.event_times += [start_time + arguments.list_delay, start_time + arguments.storm_delay]
         flags = [f"--kshard-bench={arguments.kshard_bench}", f"--name={arguments.name}"]
         flags += [f"--timeline-step={arguments.timeline_step}", *self.build_check_flags(max_history_age)]
         flags += ["--period-starts", *(f"{moment - start_time - WARMUP_SECONDS:.0f}" for moment in self.event_times)]
@@ -390,6 +390,7 @@ def main() -> int:
     parser.add_argument("--scale", type=float, default=1, help="multiplies the reference rates")
     parser.add_argument("--start-delay", type=float, default=30, help="seconds for the initial list of all objects")
     parser.add_argument("--event-delay", type=float, default=25, help="seconds of load, with warm-up, before the event")
+    parser.add_argument("--list-delay", type=float, default=2170, help="as --event-delay, for the lists of `hour`")
     parser.add_argument("--storm-delay", type=float, default=2410, help="as --event-delay, for the storm of `hour`")
     parser.add_argument("--move-shard-count", type=int, default=2, help="new shards for events and leases; at least 2")
     parser.add_argument(

@@ -13,7 +13,8 @@ if [[ $host == "$first_host" ]]; then
     -master.telemetry=false -master.raftHashicorp -master.electionTimeout=500ms -master.volumeSizeLimitMB=1024
     -volume.port=6504 -volume.port.grpc=6505 -volume.max=0 -filer.port=6506 -filer.port.grpc=6507)
 else
-  flags=(volume -mserver="$master" -port=6504 -port.grpc=6505 -max=0)
+  # With the ports of FIRST_HOST, SeaweedFS 4.18 creates the volumes of all machines on that one.
+  flags=(volume -mserver="$master" -port=6508 -port.grpc=6509 -max=0)
 fi
 "$weed" -logtostderr "${flags[@]}" "${common_flags[@]}" >"$directory/weed.log" 2>&1 </dev/null &
 process=$!
