@@ -49,7 +49,7 @@ would need a longer [tick](tick.md), as would 30,000 packets at the reference lo
 
 ## Sustained runs
 
-[docs/performance.md](../docs/performance.md#sustained-rate) has the runs of d3caad1. The run at 130,000/s used c3299af. Its stalls of 60 to 320 ms were most frequent in the first 90 s; that the host's supply of memory
+[earlier-figures.md](earlier-figures.md#sustained-rate) has the runs of d3caad1. The run at 130,000/s used c3299af. Its stalls of 60 to 320 ms were most frequent in the first 90 s; that the host's supply of memory
 caused them is a guess. The run at 200,000/s had neither prefaulting nor recycling, and followed 35 s each at 100,000, 140,000 and 170,000, with a read p99 of 32, 66 and 45 ms.
 
 **The comparison with v0.3.0 failed**, because the host withheld about 4 cores for a quarter of an hour. v0.3.0's run at 120,000/s did not finish within 10 minutes. At 40,000/s, d3caad1 took 2.76, 2.81 and 2.79 cores

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-The manual published these measurements up to v0.2.0. They describe the builds that they name, or builds shortly before v0.2.0, and their
+The manual published these measurements up to v0.2.0, and those of [the last section](#v040-and-v050) up to v0.5.0. The former describe the builds that they name, or builds shortly before v0.2.0, and their
 remarks on mechanisms and defaults are of that time. [docs/performance.md](../docs/performance.md) has the current figures.
 
 The README's summary was:
@@ -689,7 +689,7 @@ This table is from after v0.2.0.
 
 ## bbd6de0 beside v0.4.0
 
-The method is that of [the current comparison](../docs/performance.md).
+The method is that of [the next comparison](#v050-beside-v040).
 
 | Measure | v0.4.0 | bbd6de0 |
 |---|---|---|
@@ -700,3 +700,265 @@ The method is that of [the current comparison](../docs/performance.md).
 | 30,000 reads/s and 5,000 writes/s, write p50 | 6.09 (5.70 to 6.49) | 6.59 (6.23 to 7.14) |
 | Paused | 6.23 (6.16 to 6.55) | 7.73 (7.31 to 8.59) |
 | CPU-seconds for all six, with the generator | 254 (251 to 259) | 276 (261 to 277) |
+
+## v0.4.0 and v0.5.0
+
+The first two subsections measure v0.5.0. The others measure v0.4.0, unless they name another build. Latencies are in ms, and bold ones miss their target.
+No run of kshard had a violation.
+
+### v0.5.0 beside v0.4.0
+
+`kshard dev --shards 8` with 100,000 objects and `kshard-bench` shared an otherwise idle 32-core AMD EPYC VM. 646295f and c888db4 alternated.
+The writers and readers are `kshard-bench scenario writes` and `reads`, and the mixed load is `kshard-bench run`. Cells have the median and the range of three runs of 5 s.
+"Paused" is with one storage node stopped by SIGSTOP, so that each commit [waits for the witnesses](../docs/architecture.md#replication).
+
+| Measure | v0.4.0 | v0.5.0 |
+|---|---|---|
+| One writer, p50 | 1.68 (1.61 to 1.83) | 1.68 (1.53 to 1.99) |
+| Paused | 1.55 (1.47 to 1.66) | 2.95 (2.70 to 3.23) |
+| 512 writers, writes/s | 45,000 (39,700 to 46,800) | 42,300 (41,900 to 44,400) |
+| Paused | 43,900 (43,800 to 47,800) | 40,900 (40,300 to 41,400) |
+| 30,000 reads/s and 5,000 writes/s, write p50 | 6.26 (5.96 to 6.39) | 6.91 (6.52 to 6.91) |
+| Paused | 6.98 (5.83 to 7.08) | 8.72 (8.59 to 8.98) |
+| 512 readers, reads/s | 101,000 (96,900 to 104,300) | 93,600 (91,300 to 100,000) |
+| CPU-seconds for all seven, with the generator | 335 (324 to 381) | 354 (353 to 355) |
+
+### 12M objects on one machine
+
+Values have 64 bytes on average, so that three replicas fit on a disk of 24 GiB. `kshard dev --shards 10 --gateways 2` and the generator shared 10 cores of a busy
+AMD EPYC VM, four of them with other jobs. Each figure is one run.
+
+#### Expired watches
+
+46b2496 ran with the default retention and `--memory-limit 2GiB`. All 3,000 watches were disconnected until a Compact call had taken effect, 30 minutes later. They then
+expired, and relisted over 36M objects in pages of 500. The test takes 40 minutes:
+
+```sh
+KSHARD_TEST_FULL_SIZE=1 go -C test test -v -timeout 2h -run TestExpiredWatchesRelist ./lists
+```
+
+| During the storm | Result |
+|---|---|
+| Watches | Each relisted once, and no list expired. Half were current after 1.2 s, and the last after 212 s. |
+| Load | The offered 5,050 writes/s and 10,000 reads/s, without a failed request. p99 was **130** for writes and **80** for reads. No higher rate was tried. |
+| Lists of 4M pods on 8 shards, in 801 pages | Six finished. The first took 104 s, and the third 21 s. |
+| Moves of 120,000 leases, and then of 1.2M events | 6 and 31 s |
+| Highest resident size, including the fill | Storage nodes 1,716 MiB, gateways 496 and coordinators 422 |
+| Check of every list and event | No violation in 123M records |
+
+With objects of 3 KB on [separate machines](#failures-and-maintenance), no run has lasted until the end of a storm.
+
+#### A restart of all nodes
+
+`scripts/measure-cold-start.sh warm|cold RATE bin/kshard DATA_DIRECTORY` offers the reference mix, of which a seventh is writes. When warm, 4691bd1 held 210,000 operations/s for 20 s,
+and refused reads at 250,000. With `cold`, all nodes start 2 s before 40 s of load, and none of their files is in the page cache.
+The generator drops the requests that arrive while 200,000 are open.
+
+| Operations/s | Served per second, in the first 12 s | Dropped by the generator | Refused by kshard | Last failure after | Slowest request |
+|---|---|---|---|---|---|
+| 120,000 | 28,000 | **22%** | 0 | 16 s | **16 s** |
+| 175,000 | 21,000 | **33%** | **52** | 20 s | **22 s** |
+| 210,000 | 28,000 | **28%** | 0 | 16 s | **19 s** |
+
+### Separate machines
+
+The cluster has three 2-core coordinators, five 8-core gateway machines and six 8-core storage machines with 12 shards. Every shard has three replicas with
+fsync, TLS is off, and settings are the defaults. One [kshard-bench](../docs/testing.md#several-processes) process runs beside each
+gateway, and all histories are checked together. The final read-back compares revisions, not values. Lists and watches of events go unchecked
+until the last process has read its baseline. Percentiles cover the requests of all processes, rounded up to two digits.
+[scripts/cluster](../scripts/cluster/README.md) has the commands.
+
+The machines are Firecracker VMs on shared AMD EPYC hosts, which withheld up to 2 cores of a machine. Their traffic passes through a
+user-space tunnel on their own cores, and an idle round trip takes 2 ms. Speeds differ between runs, and processors by up to a factor of 2.
+"In all" adds the tunnel and the kernel to kshard's cores. The programs come from `make build`, which uses cgo.
+
+#### The reference load
+
+The five minutes directly after the fill. Each row had its own set of machines, and no request failed.
+
+| Build | Read p50 / p99 | Write | Watcher | Slowest event | Cores in kshard; in all | Packets/s | Moved by the fill and the load |
+|---|---|---|---|---|---|---|---|
+| v0.4.0 | 10 / 25 | 19 / 49 | 20 / **57** | 250 | 13.6; 21.9 | 36,000 | 0.8 GB, all by the fill |
+| v0.3.0 | 11 / **36** | 22 / **60** | 28 / **120** | 1,100 | 22.8; 34.8 | 81,000 | 11.2 GB |
+| v0.3.0 | 9 / 20 | 17 / **54** | 21 / **95** | 750 | 22.1; 33.5 | 91,000 | 9.2 GB |
+| v0.3.0 | 10 / 24 | 21 / **93** | 28 / **230** | 1,500 | 23.2; 35.7 | 86,000 | 9.2 GB |
+
+CPU use is about 0.6 of v0.3.0's. **v0.4.0 ran only once, and its watchers missed the SLO.** During its first 90 s, a host withheld about 2 cores of
+one storage machine. Over the other 210 s, p99 was 23, 37 and 38. [An earlier build](reference-runs.md) alternated with the runs of v0.3.0.
+The storage machines' disks had about half of [what this load needs](../docs/deployment.md#disk) for the default retention.
+
+#### Failures and maintenance
+
+One run each, at the reference load unless noted.
+
+| Event | Result |
+|---|---|
+| A storage machine is killed (earlier build) | p99 of the worst second: writes 290, watchers **320**. Its return 25 s later cost three seconds at up to **380** and **860**, before [catch-up was paced](restarts.md). |
+| Rolling restart of the coordinators and storage nodes | No failed request. 13 of 15 intervals of 10 s were within twice the SLO. p99 of the worst: 24, **180** and **1,500**. |
+| The full load at once after a restart of all nodes, with an empty page cache | The caches were loaded after **15 to 30 s**. Of 22 s of load, **11% of the reads and 1% of the writes failed**. The histories were not checked together. |
+| A gateway is paused for 10 s (1M objects, earlier build) | All its watches are current 8 s later. A link with only a quarter to spare was [only emulated](restarts.md#a-paused-gateway-with-a-quarter-of-its-link-to-spare). |
+| The link between two of three zones is cut for 5 minutes (1M objects, half the rates) | One stall: 0.5 s for requests and 1.2 s for events. No failed request and no election. p99 over the run: 21, 40 and 43. |
+| Leases and then events move to a new shard (earlier build) | **44 and 49 MB/s**. p99 meanwhile: **27**, **64** and **67**. |
+| All 3,000 watches relist at once | The load ended after 110 s. 15 s later, **three watches were still relisting and three were 29 s behind.** That run has no percentiles and no check; an earlier build had a write p99 of **260**. |
+| `kshard backup`, without load | 269 s for a file of 6.1 GB, verification included |
+| `kshard restore` of that file | 195 s |
+
+#### Other layouts
+
+One run of 30 to 40 s each, with at most 1M objects.
+
+| Layout | Result |
+|---|---|
+| Mutual TLS | 15.9 cores instead of 14.5, nearly all of the difference in the gateways |
+| Two connections per API server, instead of one per type | 13.3 cores instead of 14.5 |
+| 8 shards at 32,000 operations/s, keys spread by rules | p99 20, 36 and 42; 197 CPU-µs per operation |
+| 32 shards at 128,000 operations/s | p99 21, 40 and **52**; 176 CPU-µs per operation |
+| 80 gateways on 16 machines | p99 of a typical second: **27**, **54** and **63**; 23 cores |
+
+### One machine
+
+The cluster of `kshard dev` (three replicas, fsync on, default settings) has 8 cores of an otherwise idle 32-core AMD EPYC VM, one disk and loopback. The
+generator has other cores. The builds alternated on fresh data, and cells list three runs.
+
+```sh
+taskset -c 0-7 kshard dev --data-dir /tmp/kshard &
+taskset -c 12-31 kshard-bench load --objects 500000 --concurrency 1024
+taskset -c 12-31 kshard-bench run --objects 500000 --read-rate 34285 --write-rate 5714 --warmup 25s --duration 25s \
+  --keys-only-snapshots --strict-revisions --server-pids "$(pgrep -d, -P $!)"
+```
+
+| Operations/s | Build | Read p50 / p99 | Write | Watcher | Cores |
+|---|---|---|---|---|---|
+| 40,000 | v0.4.0 | 3.9 / 6.3, 3.8 / 6.2, 3.8 / 6.1 | 6.2 / 11, 6.0 / 10, 6.1 / 11 | 6.3 / 11, 6.1 / 11, 6.2 / 11 | 3.0, 2.7, 2.9 |
+| | v0.3.0 | 2.9 / 6.2, 2.8 / 5.3, 2.9 / 5.5 | 6.7 / **61**, 6.1 / 10, 6.2 / 11 | 7.8 / **63**, 6.2 / 10, 6.3 / 11 | 4.3, 3.5, 3.7 |
+| Then 140,000, with `--warmup 5s` | v0.4.0 | 7.0 / 17, 6.7 / 15, 7.4 / 17 | 13 / 25, 12 / 22, 13 / 25 | 14 / 27, 13 / 24, 14 / 28 | 5.0, 4.8, 5.3 |
+| | v0.3.0 | 5.8 / **54**, 4.8 / 13, 4.8 / 13 | 13 / **58**, 12 / 23, 12 / 25 | 16 / **80**, 13 / 25, 13 / 28 | 6.2, 5.5, 5.4 |
+
+By the medians, [batching](tick.md) saves 22% of the CPU at the lower rate and 9% at the higher, and adds 1 and 2 ms to a read.
+
+| Measure | v0.4.0 | v0.3.0 | One etcd member |
+|---|---|---|---|
+| 1,000 readers of one 1 MiB value, reads/s (`make compare-large-value`) | 4,407, 5,157, 5,186 | 2,415, 2,123, 2,418 | 1,438, 3,328, 3,693 |
+| One sequential client, reads/s | 2,250, 2,377, 1,768 | 2,145, 2,509, 2,597 | |
+| Its writes/s | 729, 725, 556 | 678, 655, 660 | |
+| Read p50 at 100 operations/s | 0.70, 0.79, 0.90 | 0.76, 0.65, 0.66 | |
+| Write p50 at that rate | 1.81, 1.95, 2.16 | 1.88, 1.63, 1.70 | |
+
+#### Sustained rate
+
+The same commands with `--objects 4000000 --warmup 0s --duration 300s`, directly after the fill. Each row is one run. etcd has [three members](#beside-etcd) and only 1M objects.
+
+| System | Operations/s | Length | Read p50 / p99 | Write | Watcher | Cores |
+|---|---|---|---|---|---|---|
+| kshard | 120,000 | 5 minutes | 6.3 / 15 | 12 / 24 | 12 / 25 | 4.7 |
+| etcd | 8,000 | 5 minutes | 3.4 / **28** | 3.0 / 22 | 3.1 / 26 | 5.3 |
+| kshard, afterwards | 60,000 | 17 s | 5.1 / 8.4 | 8.1 / 15 | 8.3 / 15 | 3.0 |
+| | 90,000 | 17 s | 5.5 / 9.3 | 8.9 / 16 | 9.2 / 17 | 3.7 |
+| | 150,000 | 17 s | 7.2 / 15 | 13 / 23 | 14 / 25 | 5.3 |
+| kshard, on new VMs | 130,000 | 290 s | 8.7 / **53** | 15 / **66** | 16 / **92** | 6.0 |
+| | 200,000 | 35 s | 18 / **320** | 28 / **580** | 34 / **4,200** | 7.2 |
+
+**The target of 200,000 is missed.** The host supplies memory on demand, so the first VM had written 72 GiB once beforehand. The new VMs had not, and ran
+[slightly earlier builds](collector-latency.md#sustained-runs). At 120,000/s, all nodes together allocate 7.1 objects and 5.8 KB per operation.
+
+#### Lists and the relist storm
+
+`scripts/measure-lists.sh SCENARIO PROGRAM DATA_DIRECTORY` gives the servers 16 cores of that machine and the generator the other 16, under 5,000 operations/s.
+kshard has two gateways, and pods on 8 shards. The systems alternated. Cells list the runs in seconds; for small pages, the slowest list of each.
+
+| Scenario | Measure | v0.4.0 | v0.3.0 | One etcd member | Target |
+|---|---|---|---|---|---|
+| `storm` | 3,000 watches on 360,000 objects relist; the last is current after | **3.6, 3.5, 3.0** | 5.1, 2.7, 2.7 | 16.4, 15.6, 15.4 | An eighth of etcd's |
+| | Read p99 over 5 s (etcd: 12 s), in ms | **28, 104, 30** | 69, 53, 123 | 398, 514, 340 | 25 |
+| | Write p99 | 49, **59**, 42 | 130, 43, 56 | 367, 407, 310 | 50 |
+| `small-pages` | 120,000 pods in 800 pages | 1.5, 1.5, 1.3 | 1.5, 1.5, 1.6 | | |
+| `large-list` | 4M pods in 800 pages (one run) | **17.0** | 20.8 | | 12 |
+
+By the medians the storm ends 4.5 times as soon as on etcd, and **takes 1.3 times as long as on v0.3.0**. The generator itself lagged by 75 and 100 ms in the two runs
+of kshard with a read p99 above 100. etcd kept its data between runs, and the checker reported watch violations in its second.
+
+With [emulated links of 150 MB/s](relist-storm.md#reproduction), 1.8M objects and 0.4 of the reference rates, one storm took 45 s where the links allow 35.
+p99 was **30** for reads and 50 for writes. One list alone filled its gateway's link.
+
+#### Beside etcd
+
+`make compare` searches for each system's highest rate in short trials. Its figures are [above](#one-machine).
+
+| | |
+|---|---|
+| Hardware | All of a system's processes share 8 cores and one disk, over loopback. The generator has other cores. |
+| kshard | The cluster of `kshard dev`: three replicas, fsync on. Default settings except `--min-retention 0`, so that it compacts within each trial. |
+| etcd | 3.7.4, three members, fsync on, [tuned](baselines.md). It never compacts, which favours it. Split etcd has a second cluster for events and leases. |
+| Rate search | Steps of 15%, until a rate misses the SLO twice. One passing trial counts, so sustained rates are lower. |
+| Order | Three runs on fresh data, alternating between the systems |
+
+```sh
+make tools
+make compare GENERATOR_CPUS=20-31 COMPARE_FLAGS="-repeats 3 -duration 10s -warmup 2s \
+  -measures idle,peak,latency,curve,fan-out,reads,writes" | tee compare.log
+go -C test run ./plot ../latency.svg < compare.log
+```
+
+`make compare-wide` measures the other cases once: disturbances, TLS, small and large values, commands, memory and kube-apiserver.
+
+### Heavy clients and overload
+
+`go -C test test ./isolation -v` runs an ordinary client beside 13,000 large, slow, stuck and flooding callers, with `--memory-limit` enforced by
+the kernel. Two runs at a time shared 16 cores of a busy machine. No node was killed.
+
+| `--memory-limit`, MiB | 1,024 | 512 | 256 |
+|---|---|---|---|
+| Runs | 5 | 4 | 9 |
+| Highest resident size, MiB | 883 | 460 | 230 |
+
+On four cores beside four busy loops, no leadership moved in 12 runs, and no ordinary call took over 7.7 s. With `-single-process`, all callers saturate
+the ordinary client's process, and **a call exceeded its 10 s in 3 of 4 runs**.
+
+`go -C test test ./isolation -run '^$' -bench Overload -benchtime 1x -first-rate 38000 -memory-limit-mib 512` runs a whole cluster on one core, and
+offers five times its peak with up to 200,000 open requests. Cells list three runs, with both builds at once on an AMD EPYC VM whose host was contended.
+
+| | v0.4.0 | v0.3.0 |
+|---|---|---|
+| Operations/s that succeed | 24,800, 15,700, 26,100 | 26,600, 15,600, 23,100 |
+| Of the peak; the target is 90% | 123, **87**, 122% | 97, **75**, 115% |
+| Refused with `too many requests` | 35,000, 33,000, 38,000 | 73,000, 52,000, 64,000 |
+| Other errors | 3,500, 3,200, 2,900 | 10,500, 16,800, 12,400 |
+| Until latency is normal on another connection; the target is 2 s | 0.2, 1.2, **3.8** s | 0.0, 0.8, 0.2 s |
+| Until the flooding connections have no backlog | **12, 16, 9 s** | **15, 12, 9 s** |
+
+With 2 GiB, [few requests are refused](flow-control.md#overload), and two runs served 100 and 97% of their peak, with backlogs of 6 and 12 s. A third had no result within 85 s.
+On a busy VM with 512 MiB, 46b2496 with [the quota for repeated keys](../docs/etcd-api.md#who-is-delayed) had backlogs of **13, 14 and 7 s**. One run with a second core for the gateway had 2 s.
+
+### Import from etcd
+
+One run of v0.3.0's [import](../docs/migration.md#procedure) with 12M keys of 1 B (433 MiB with the keys), on six `kshard node` processes with TLS and 4 shards
+of 1 replica. A single etcd 3.7.4 member served kube-apiserver 1.34 and about 90 writes per second, and compacted
+every minute. All shared one 32-core AMD EPYC virtual machine at a load average of 70 to 105.
+
+| Step | Time |
+|---|---|
+| Check, copy and verification, until `ready for the cut-over` | 102, 271 and 205 s |
+| **Outage**, from stopping the API server to its first write through kshard | **19.3 s** |
+| Of that: the stop, the rest of the quiet period with the finish, and the start | 1.2, 13.9 and 4.2 s |
+
+With a controller manager attached and few objects, v0.4.0's procedure had an outage of 18.1 s. Verification takes 12 CPU-seconds for 1M keys and 52 for 4M.
+
+### Storage costs
+
+At the reference load, the storage engine takes 2.8 cores over all replicas. The table has the CPU time of one replica per operation, flushes and
+compactions included, over three runs on an idle 32-core AMD EPYC VM without cgo. A write includes its share of reads, expiry and discard.
+
+```sh
+go test ./internal/storage/mvcc -run '^$' -bench Mix -benchtime 1x -keys 2000000 -writes 500000 -history 200000 -value-bytes 1200 -with-previous
+go test ./internal/storage/mvcc -run '^$' -bench LifeCycle -benchtime 1x -keys 300000 -value-bytes 1200 -with-previous
+```
+
+| Operation | CPU-µs |
+|---|---|
+| Write of a lease | 13 to 14 |
+| Write of an event | 32 to 34 |
+| Write of a pod, with 4.4 reads | 19 to 20 |
+| The same with half of the pods cached | 44 to 46 |
+| Row of a list | 1.4 to 1.6 |
+| Stored event with its previous value: cached, not cached | 5.5 to 6.1, 22 to 25 |
+| Count of a span: first, repeated | 700 to 940, 3 |

@@ -1,6 +1,6 @@
 # The full-size runs after the tick, the resident cache and the new balancer
 
-[docs/performance.md](../docs/performance.md) has the later reference load, rolling restart, cold start and relist of 454165e, which followed [these fixes](restarts.md). They ran in that order on one cluster.
+[earlier-figures.md](earlier-figures.md#separate-machines-1) has the later reference load, rolling restart, cold start and relist of 454165e, which followed [these fixes](restarts.md). They ran in that order on one cluster.
 Below, the reference load, the killed machine, the rolling restart and the move ran on c928227, and the
 one-machine load on b070da9. The zone cut, the backup and the other rows ran on builds of the hour before.
 

@@ -67,7 +67,7 @@ One list of 600,000 pods in pages of 5,000 took 6.4 to 7.0 s in every build, at 
 ## Not solved: one machine
 
 Three alternating runs of `scripts/measure-lists.sh storm` took 2.41, 2.35 and 2.33 s on d93f4f5, and 2.75, 2.54 and 2.37 s with all these changes. **So they may
-cost 8% there.** The equal turns are the first suspect. On another such machine, daa2fc0 was slower than v0.3.0 in [two of three pairs](../docs/performance.md#lists-and-the-relist-storm).
+cost 8% there.** The equal turns are the first suspect. On another such machine, daa2fc0 was slower than v0.3.0 in [two of three pairs](earlier-figures.md#lists-and-the-relist-storm).
 
 The last 0.7 s follow the 99th percentile. In earlier traces they belonged to the three lists of all pods, which rotate irregularly over the gateways and so get no prefetching.
 A page of 5,000 in the list of 4M pods takes 21 ms, against the 15 of a fully prefetched one. It rotates in the same way; that run was not profiled.

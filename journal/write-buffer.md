@@ -22,7 +22,7 @@ Pebble queues a batch that exceeds half a memtable as it is, without the skiplis
 ## Each step
 
 CPU-µs per write from `BenchmarkMix`, with the write's share of reads, expiry, discard, flushes and compactions. The flags are in
-[docs/performance.md](../docs/performance.md#storage-costs). Each figure is one run on a 32-core VM with a load average of 70 to 300.
+[earlier-figures.md](earlier-figures.md#storage-costs-1). Each figure is one run on a 32-core VM with a load average of 70 to 300.
 The two sides of a row ran at the same time. Differences under 5% are noise.
 
 | Step | Events | Pods |

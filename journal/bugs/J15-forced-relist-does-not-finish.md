@@ -5,7 +5,7 @@
 - **How it showed:** with 12M objects, three watches were still relisting 15 s after the load had ended. In other runs, lists expired and began again.
 - **Cause:** the runs' settings, by their records. Those whose lists expired had [a shortened retention](../relist-storm.md#problem), which the lists of all pods outlasted. The last
   one ended after 125 s, but its links [needed at least 155 s](../relist-storm.md#roofline).
-- **Fix:** none in the store. [With the default retention](../../docs/performance.md#expired-watches), the unchanged build finished in 212 s, and no list expired.
+- **Fix:** none in the store. [With the default retention](../earlier-figures.md#expired-watches), the unchanged build finished in 212 s, and no list expired.
   A node that is low on space keeps only 5 minutes of history, which a storm of large objects can outlast.
 - **Test:** `TestExpiredWatchesRelist` in `test/lists`. It takes about 10 s in CI, with 24,000 objects and no retention. The earlier scenario only told its
   watches to relist. This one writes to the range of each, and waits until the store has compacted that change.

@@ -2,7 +2,7 @@
 
 **Found by** the project's earlier runs on separate machines. **State:** open.
 
-- **How it shows:** in the first 22 s, 11% of the reads and 1% of the writes failed. It [repeats on one machine](../../docs/performance.md#a-restart-of-all-nodes), without a wrong answer.
+- **How it shows:** in the first 22 s, 11% of the reads and 1% of the writes failed. It [repeats on one machine](../earlier-figures.md#a-restart-of-all-nodes), without a wrong answer.
   Nearly all failures there are requests that the generator did not send, because 200,000 were waiting. With at most 48,000 open requests, as 80 API servers allow,
   kshard refused none, and the slowest took 16 s.
 - **Cause:** while [the caches load](../warm-start.md), the cluster has about an eighth of its capacity, and no replica is warm. The excess can only wait or be refused.
