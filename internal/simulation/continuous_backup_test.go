@@ -50,8 +50,7 @@ func (w *lossyWorkload) readAllChanges(task *eventloop.Task, span keyspace.Span,
 	return all
 }
 
-// Clients write, keys move and nodes crash between and during the reads. The writes pause after a second of
-// reading, because pages of one change would not keep up with them.
+// Clients write, keys move and nodes crash between and during the reads.
 func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 	runBackupSeeds(t, func(w *lossyWorkload, task *eventloop.Task) {
 		w.waitUntil(task, "a longer retention", func() bool {
@@ -67,8 +66,6 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 			w.crashAtRandomSteps(task, w.machines)
 			through := w.readRevision(task)
 			w.crashAtRandomSteps(task, w.machines)
-			isReading := true
-			w.world.Schedule(time.Second, func() { w.isPaused = w.isPaused || isReading })
 			for _, change := range append(changes, w.readAllChanges(task, keyspace.Span{}, after, through).KeyValues...) {
 				if previous := state[change.Key]; change.IsLive() && change.ModRevision > after && change.Version != previous.Version+1 {
 					w.failTask(task, ruleRecovery, "version %d of key %q follows version %d", change.Version, change.Key, previous.Version)
@@ -78,7 +75,7 @@ func TestBaseAndChangesGiveTheLaterState(t *testing.T) {
 			maps.DeleteFunc(state, func(_ string, version domain.KeyValue) bool { return !version.IsLive() })
 			expected := slices.SortedFunc(maps.Values(state), func(a, b domain.KeyValue) int { return strings.Compare(a.Key, b.Key) })
 			w.checkObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: through}, allSpans, expected)
-			after, changes, isReading, w.isPaused = through, nil, false, false
+			after, changes = through, nil
 		}
 	})
 }

@@ -129,8 +129,17 @@ func TestSharedServerRunsWorkloadsWithTLS(t *testing.T) {
 	nodeName := listPods(t, server, metav1.ListOptions{}).Items[0].Spec.NodeName
 	require.Contains(t, server.RunKubectl(t, "describe", "node", nodeName), "example-")
 
+	originalNodes := map[string]string{}
+	for _, pod := range listPods(t, server, metav1.ListOptions{}).Items {
+		originalNodes[pod.Name] = pod.Spec.NodeName
+	}
+
 	storeNodes[0].Kill()
 	server.Restart(t)
+	server.RunKubectl(t, "drain", nodeName)
+	for _, pod := range listPods(t, server, metav1.ListOptions{}).Items {
+		require.NotEqual(t, nodeName, originalNodes[pod.Name], "the drain has missed pod %s", pod.Name)
+	}
 	// Each informer reconnects after its own backoff, so the scheduler can see a new pod before it sees the cordon.
 	harness.WaitUntil(t, "all pods run on the other nodes", func() error {
 		server.RunKubectl(t, "drain", nodeName)
