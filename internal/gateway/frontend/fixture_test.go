@@ -174,7 +174,7 @@ func startFixture(t *testing.T, options Options) *fixture {
 	})
 	options.WorkerCount = 2
 	var err error
-	f.Frontend, err = Start(listener, Dependencies{Loop: driver.Loop, Post: driver.Post, WakeLoop: driver.WakeLoop, View: view, Gateway: core, CallAdmin: answerAdminCall}, options)
+	f.Frontend, err = Start(listener, Dependencies{Loop: driver.Loop, Post: driver.Post, View: view, Gateway: core, CallAdmin: answerAdminCall}, options)
 	require.NoError(t, err)
 	result := make(chan error)
 	go func() { result <- driver.Run() }()

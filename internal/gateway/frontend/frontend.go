@@ -52,12 +52,10 @@ type Dependencies struct {
 	Loop *eventloop.Loop
 	// Post runs a callback on Loop, in order. It is safe on any goroutine and never waits. It may
 	// run an idle loop on the calling goroutine.
-	Post func(func())
-	// WakeLoop, if set, makes a loop that works in ticks run the posted callbacks at once.
-	WakeLoop func()
-	View     *cluster.View
-	Gateway  *gateway.Gateway
-	Deleter  *rangedelete.Deleter
+	Post    func(func())
+	View    *cluster.View
+	Gateway *gateway.Gateway
+	Deleter *rangedelete.Deleter
 	// CallAdmin passes an admin request (package admin) to the controller and returns the
 	// response. It must time out. An error reaches the client as Unavailable.
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)

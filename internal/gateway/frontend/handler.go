@@ -31,8 +31,6 @@ type handler struct {
 	// actions is the next post to the loop, and actionBytes the cost of the uncharged requests in it.
 	actions     []action
 	actionBytes int64
-	// isUrgent is true if the next post must not wait for the loop's next poll.
-	isUrgent bool
 	// batchTime is zero until a request of the next post needs it. unattributedHeadroom is read at that time.
 	batchTime            time.Duration
 	unattributedHeadroom int64
@@ -141,8 +139,4 @@ func (h *handler) FinishBatch() {
 		executeActions(actions)
 	}
 	f.dependencies.Post(runActions)
-	if h.isUrgent && f.dependencies.WakeLoop != nil {
-		f.dependencies.WakeLoop()
-	}
-	h.isUrgent = false
 }

@@ -68,7 +68,6 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 	case *pb.WatchRequest_CreateRequest:
 		// clientv3 creates the watches of a stream one at a time, also when it resumes thousands.
 		stream.ExpectRequest()
-		h.isUrgent = true
 		converted := convertCreateRequest(request.CreateRequest)
 		h.runOnLoop(func() {
 			c.chargeRequest(len(converted.Span.Start) + len(converted.Span.End) + int(converted.Hint.GetMemorySize()))

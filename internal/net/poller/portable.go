@@ -112,3 +112,20 @@ func (p *Poller) SuspendWakeups() {}
 
 // Sleep waits for duration.
 func Sleep(duration time.Duration) { time.Sleep(duration) }
+
+// ThreadWaiter has no means to end a wait early, so it limits each to a millisecond.
+type ThreadWaiter struct{ sockets *Poller }
+
+// NewThreadWaiter returns a waiter for the owner of sockets.
+func NewThreadWaiter(sockets *Poller) (*ThreadWaiter, error) { return &ThreadWaiter{sockets}, nil }
+
+// Wait returns the ready sockets once there is one, or else after a millisecond if timeout is positive.
+func (w *ThreadWaiter) Wait(timeout time.Duration) []int {
+	return w.sockets.collectReady(int(min(max(timeout, 0), 1)))
+}
+
+// Wake does nothing.
+func (*ThreadWaiter) Wake() {}
+
+// Close does nothing.
+func (*ThreadWaiter) Close() {}

@@ -4,9 +4,9 @@
 // Events are processed in batches. All messages that a batch sends to one peer leave in one non-blocking
 // write at its end, unless they are large. Deferrable messages wait for such a write, or for the loop's tick.
 //
-// At most one goroutine runs the loop at a time. On an idle node, a goroutine that has just read messages or
-// finished background work runs one batch itself, which saves a wake-up. On a node with a tick interval the
-// receiver polls for all events instead. The goroutine of Run handles everything else, and any backlog.
+// At most one goroutine runs the loop at a time. A goroutine that has just read messages or finished background
+// work runs one batch itself, which saves a wake-up. On a node with a tick interval the receiver also runs the timers
+// and the posted callbacks. The goroutine of Run handles everything else, and any backlog.
 package transport
 
 import (
@@ -29,8 +29,6 @@ import (
 const (
 	defaultQueueSize   = 64 << 20
 	maxIdleWorkerCount = 64
-	// pollsPerTick is even, so that a poll coincides with each tick.
-	pollsPerTick = 8
 )
 
 // Options configure a Driver. Its functions must be safe for concurrent use.
@@ -194,14 +192,7 @@ func (*Driver) GetWallTime() time.Time { return time.Now() }
 // Post runs callback on the loop, in order of posting, unless the driver stops first. It never
 // blocks and never runs callback on the calling goroutine.
 func (d *Driver) Post(callback func()) {
-	if d.mailbox.addEvents(0, event{callback: callback}) {
-		d.wake <- struct{}{}
-	}
-}
-
-// WakeLoop starts an idle loop on the posted callbacks without waiting for the next poll. It is safe on any goroutine.
-func (d *Driver) WakeLoop() {
-	if d.mailbox.poll(d.GetTime()) {
+	if d.mailbox.postEvent(event{callback: callback}) {
 		d.wake <- struct{}{}
 	}
 }
@@ -237,15 +228,15 @@ func (d *Driver) runBatch() {
 	}
 	d.Statistics.BatchCount.Add(1)
 
-	pollInterval := d.Loop.GetTickInterval() / pollsPerTick
+	tickInterval := d.Loop.GetTickInterval()
 	// A timer that fires too early costs one empty batch, so it is only ever moved forward.
-	if pollInterval == 0 && (d.timerDeadline == 0 || deadline < d.timerDeadline) {
+	if tickInterval == 0 && (d.timerDeadline == 0 || deadline < d.timerDeadline) {
 		d.timerDeadline = deadline
 		d.timer.Reset(deadline - d.GetTime())
 	}
-	startsPolling := pollInterval > 0 && !d.isPolled
-	d.isPolled = pollInterval > 0
-	if !d.mailbox.releaseLoop(pollInterval, deadline, d.GetTime()-startTime) {
+	startsPolling := tickInterval > 0 && !d.isPolled
+	d.isPolled = tickInterval > 0
+	if !d.mailbox.releaseLoop(tickInterval, deadline, d.GetTime()-startTime) {
 		d.wake <- struct{}{}
 	}
 	if startsPolling {

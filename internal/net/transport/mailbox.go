@@ -7,6 +7,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+const (
+	// longBatchesPerTick is the number of batches that fill a tick, from which one counts as long.
+	longBatchesPerTick = 8
+	// maxWaitDuration is below the time after which the runtime preempts a goroutine.
+	maxWaitDuration = 8 * time.Millisecond
+)
+
 // event is a callback or, if that is nil, a received message.
 type event struct {
 	callback func()
@@ -27,8 +34,12 @@ type mailbox struct {
 	drained sync.Cond
 	// isOwned is set while a goroutine runs the loop or is about to.
 	isOwned, isClosed bool
-	// While pollInterval is positive, only poll starts a batch. deadline is that of the loop's first timer.
-	pollInterval, deadline time.Duration
+	// While tickInterval is positive, the receiver runs the posted events and the timers. deadline is that of the
+	// loop's first timer.
+	tickInterval, deadline time.Duration
+	// wakeReceiver is nil except from startWait until its first call or finishWait. That wait ends at waitEndTime.
+	wakeReceiver func()
+	waitEndTime  time.Duration
 }
 
 // newMailbox returns a mailbox whose loop belongs to the caller.
@@ -53,7 +64,20 @@ func (m *mailbox) addEvents(size int, events ...event) (isOwner bool) {
 		return false
 	}
 	m.events, m.size = append(m.events, events...), m.size+size
-	return m.acquireLoop(len(events) > 0 && (m.pollInterval == 0 || m.size > m.sizeLimit))
+	return m.acquireLoop(len(events) > 0)
+}
+
+// postEvent is addEvents for a caller that cannot run the loop itself. It prefers to wake the receiver, which costs
+// less than waking a goroutine.
+func (m *mailbox) postEvent(posted event) (isOwner bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		return false
+	}
+	m.events = append(m.events, posted)
+	m.endOutdatedWait()
+	return m.acquireLoop(m.tickInterval == 0)
 }
 
 // poll returns true, and the caller then owns the loop, if the loop is idle and has work.
@@ -63,11 +87,40 @@ func (m *mailbox) poll(now time.Duration) (isOwner bool) {
 	return m.acquireLoop(len(m.events) > 0 || now >= m.deadline)
 }
 
-// getPollState returns the poll interval, and whether a poll would start a batch now.
-func (m *mailbox) getPollState() (interval time.Duration, hasWork bool) {
+// getPollState returns the tick interval, and whether posted events wait for the receiver.
+func (m *mailbox) getPollState() (tickInterval time.Duration, hasWork bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.pollInterval, len(m.events) > 0 && !m.isOwned
+	return m.tickInterval, len(m.events) > 0 && !m.isOwned
+}
+
+// startWait returns how long the receiver may wait. Until finishWait, wake runs if the loop needs it sooner.
+func (m *mailbox) startWait(now time.Duration, wake func()) (timeout time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.wakeReceiver, m.waitEndTime = wake, now+min(m.tickInterval, maxWaitDuration)
+	switch {
+	case m.isOwned:
+	case len(m.events) > 0:
+		m.waitEndTime = now
+	default:
+		m.waitEndTime = min(m.waitEndTime, m.deadline)
+	}
+	return m.waitEndTime - now
+}
+
+func (m *mailbox) finishWait() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.wakeReceiver = nil
+}
+
+// endOutdatedWait requires the mutex.
+func (m *mailbox) endOutdatedWait() {
+	if m.wakeReceiver != nil && !m.isOwned && (len(m.events) > 0 || m.deadline < m.waitEndTime) {
+		m.wakeReceiver()
+		m.wakeReceiver = nil
+	}
 }
 
 // waitForSpace blocks while the loop is too far behind its readers.
@@ -91,12 +144,13 @@ func (m *mailbox) takeEvents(spare []event) (events []event) {
 }
 
 // releaseLoop ends a batch. It returns false, and the caller still owns the loop, if the next batch must not
-// wait for a poll.
-func (m *mailbox) releaseLoop(pollInterval, deadline, batchDuration time.Duration) bool {
+// be left to the receiver. After a long batch, that has sockets to read.
+func (m *mailbox) releaseLoop(tickInterval, deadline, batchDuration time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.pollInterval, m.deadline = pollInterval, deadline
-	m.isOwned = m.isClosed || m.size > m.sizeLimit || (len(m.events) > 0 && batchDuration >= pollInterval)
+	m.tickInterval, m.deadline = tickInterval, deadline
+	m.isOwned = m.isClosed || m.size > m.sizeLimit || (len(m.events) > 0 && batchDuration >= tickInterval/longBatchesPerTick)
+	m.endOutdatedWait()
 	return !m.isOwned
 }
 

@@ -15,13 +15,18 @@ const (
 	receiveBufferSize = 256 << 10
 	// maxReadSize is how much one connection reads before the others have their turn.
 	maxReadSize = 1 << 20
+	// MaxWakeupsPerTick limits the mean rate at which a busy node's receiver wakes, however many peers send to it.
+	MaxWakeupsPerTick = 16
 )
 
 // receiver reads all connections except the bulk ones, on one goroutine. While the loop has a tick interval,
-// it polls them and the mailbox, so that no event wakes a thread.
+// it waits for them, the mailbox and the timers in its own thread, so that no event involves the Go scheduler.
 type receiver struct {
-	driver   *Driver
-	sockets  *poller.Poller
+	driver  *Driver
+	sockets *poller.Poller
+	waiter  *poller.ThreadWaiter
+	// wake is waiter.Wake.
+	wake     func()
 	throttle throttle
 
 	// mutex guards the fields of this group.
@@ -35,11 +40,24 @@ type receiver struct {
 	events      []event
 	size        int
 	yielder     poller.Yielder
+	// nextWakeTime is the earliest time that MaxWakeupsPerTick allows.
+	nextWakeTime time.Duration
 }
 
 func newReceiver(d *Driver) (*receiver, error) {
 	sockets, err := poller.New()
-	return &receiver{driver: d, sockets: sockets, connections: map[int]*connection{}, scratch: make([]byte, receiveBufferSize), yielder: poller.NewYielder()}, err
+	if err != nil {
+		return nil, err
+	}
+	waiter, err := poller.NewThreadWaiter(sockets)
+	if err != nil {
+		sockets.Close()
+		return nil, err
+	}
+	return &receiver{
+		driver: d, sockets: sockets, waiter: waiter, wake: waiter.Wake, yielder: poller.NewYielder(),
+		connections: map[int]*connection{}, scratch: make([]byte, receiveBufferSize),
+	}, nil
 }
 
 // interrupt ends the current or next wait for the sockets. It is safe on any goroutine.
@@ -99,23 +117,26 @@ func (r *receiver) run() {
 	for _, c := range slices.AppendSeq(r.takeAdded(true), maps.Values(r.connections)) {
 		c.polled.release()
 	}
+	r.waiter.Close()
 	r.sockets.Close()
 }
 
 func (r *receiver) waitForSockets(hasBacklog bool) []int {
-	if interval, hasWork := r.driver.mailbox.getPollState(); interval > 0 {
-		r.sockets.SuspendWakeups()
-		if !hasBacklog && !hasWork {
-			origin := time.Duration(r.driver.origin.UnixNano()) // A poll coincides with each tick.
-			pollTime := (origin + r.driver.GetTime()).Truncate(interval) + interval - origin
-			r.yielder.YieldIfSaturated()
-			if delay := pollTime - r.driver.GetTime(); delay > 0 {
-				poller.Sleep(delay)
-			}
-		}
+	d := r.driver
+	interval, hasWork := d.mailbox.getPollState()
+	if interval == 0 {
+		return r.sockets.Wait()
+	}
+	if r.sockets.SuspendWakeups(); hasBacklog || hasWork {
 		return r.sockets.Poll()
 	}
-	return r.sockets.Wait()
+	r.yielder.YieldIfSaturated()
+	now := d.GetTime()
+	if r.nextWakeTime = max(r.nextWakeTime, now-interval) + interval/MaxWakeupsPerTick; r.nextWakeTime > now {
+		poller.Sleep(min(r.nextWakeTime-now, maxWaitDuration))
+	}
+	defer d.mailbox.finishWait()
+	return r.waiter.Wait(d.mailbox.startWait(d.GetTime(), r.wake))
 }
 
 // readConnection appends the messages of c to events, and removes c if it has ended.

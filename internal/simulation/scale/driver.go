@@ -56,7 +56,7 @@ type link struct {
 }
 
 // process is one start of a node. It implements eventloop.Driver and eventloop.TickSource with the
-// batching, deferral and polling of package transport.
+// batching and deferral of package transport. Polls stand for its limit on wake-ups, and overstate a quiet node's latency.
 type process struct {
 	cluster    *Cluster
 	record     cluster.Node

@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMailboxWakesTheReceiverExactlyWhenItsWaitIsOutdated(t *testing.T) {
+	const tickInterval, deadline = 4 * time.Millisecond, 3 * time.Millisecond
+	runBatch := func(m *mailbox, nextDeadline time.Duration, duringBatch func()) {
+		require.True(t, m.addEvents(0, event{}), "finished background work runs the loop itself")
+		m.takeEvents(nil)
+		duringBatch()
+		require.True(t, m.releaseLoop(tickInterval, nextDeadline, 0))
+	}
+	postEvent := func(m *mailbox) { require.False(t, m.postEvent(event{})) }
+	for name, test := range map[string]struct {
+		act               func(m *mailbox)
+		expectedWakeCount int
+	}{
+		"two posts":             {func(m *mailbox) { postEvent(m); postEvent(m) }, 1},
+		"a post after the wait": {func(m *mailbox) { m.finishWait(); postEvent(m) }, 0},
+		"a batch":               {func(m *mailbox) { runBatch(m, deadline, func() {}) }, 0},
+		"an earlier timer":      {func(m *mailbox) { runBatch(m, deadline-1, func() {}) }, 1},
+		"a post during a batch": {func(m *mailbox) { runBatch(m, deadline, func() { postEvent(m) }) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, wakeCount := newMailbox(1<<20), 0
+			require.True(t, m.releaseLoop(tickInterval, deadline, 0))
+			require.Equal(t, deadline, m.startWait(0, func() { wakeCount++ }))
+			test.act(m)
+			require.Equal(t, test.expectedWakeCount, wakeCount)
+		})
+	}
+
+	m := newMailbox(1 << 20)
+	require.Zero(t, m.startWait(0, func() {}), "the receiver has read a tick interval that has ended")
+	m.finishWait()
+	require.True(t, m.releaseLoop(tickInterval, deadline, 0))
+	postEvent(m)
+	require.Zero(t, m.startWait(0, func() {}), "an event was posted before the wait")
+}
