@@ -94,3 +94,5 @@ Close demands leave in the tick, but keep a limit of their own, for a watch that
 Each link could queue 1/16 of the memory limit, so 31 paused gateways could hold twice the limit. A link may now hold no more than is free of one total.
 With n stalled peers, about 1/(n+1) of it remains for a healthy one. Closing the oldest stalled connection would free more, but under congestion it closes live ones.
 One receive buffer replaces those of up to 256 KiB for each connection.
+
+[Later](steady-load.md), a wait for events at a limited rate replaced the eight polls.

@@ -1,0 +1,83 @@
+# Where a request waits at the reference load, and where the cores go
+
+## Problem
+
+At 150,000 reads/s and 25,000 writes/s on 16 cores, v0.5.0 takes 11 to 12 cores, and a read 7 to 10 ms at the median. The targets are 8 cores, 4 ms, and a p99 of 12 ms.
+**They are missed.** Unless noted, figures are from `scripts/measure_load.py steady --objects 2000000` on a 32-core AMD EPYC VM, directly after the fill, with every answer checked.
+Its host withheld 0.4 to 2.7 cores. Variants were switched in the running nodes every 3 or 4 s.
+
+## Where a read waits
+
+The kernel's run queues hold 8 to 14 threads on average (`/proc/PID/task/*/schedstat`), against 12 that run. Only 3 to 4 cores are idle, in gaps of under a tick. A context
+switch therefore waits 0.15 to 0.4 ms, and a woken gRPC worker started after 0.8 ms. On idle CPUs of the same kind of VM, a wake-up takes 0.05 ms.
+
+| Step of a read, in the quietest windows | Mean, ms |
+|---|---|
+| Waiting for the tick, by calculation | 2.0 |
+| The tick's timer is late | 0.6 |
+| All workers have read their sockets | 2.1 |
+| The replica and the coordinators have answered | 2.1 |
+| The client's p50 | 6.8 |
+
+Latency follows the storage nodes' background work. In windows where they took 4.1 cores, read p99 was 13 ms. With 4.5 to 5.2 cores it was 22 to 54.
+
+## Roofline
+
+From a profile of all 16 CPUs, in seconds without a flush. The least cost is the measured one for system calls and compression, and [the engine's roofline](roofline.md#storage-at-12m-objects) for the rest.
+
+| Work | Measured cores | Least |
+|---|---|---|
+| Client sockets: writes, reads and epoll. Loopback charges the client's TCP input and wake-up to the writer. | 2.2 to 2.7 | 2.2 |
+| Decompression, compression and checksums in gateways | 0.8 | 0.7 |
+| Peer sockets of all roles | 0.9 | 0.6 |
+| Calls and events in gateways, allocation included | 2.4 | 0.8 |
+| Scheduler and timers of all roles | 1.1 | 0.5 |
+| Storage loops, apply and log | 2.3 | 1.3 |
+| Flushes, compactions and scrub: the mean of the run, less the profile | 1.2 | 0.6 |
+| **Sum** | **about 11** | **6.7** |
+
+Half of a gateway's time is in the kernel. No function of kshard but decompression exceeds 0.2 cores, so 8 cores need a saving in nearly every row. The 4,800 connections
+have little more than one call each in a tick, so the first row does not shrink with batching.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| A comparison of replicas reads a snapshot in steps. While its records came from the write buffers, each step made Pebble skip all newer keys again. The steps now remember that gap. | 2.4 cores in a profile 12 s after the fill, and under 0.1 in one at 7 s. The test reads under 2,000 blocks instead of 43,000. Copies of a database take the same path. |
+| The generator built its corpus in the first response, for 55 ms | Read p99 of the first second: 95 and 120 ms before, 46 after |
+| A received frame is copied only if its message aliases it | A gateway allocates 1,116 MB instead of 1,744 in 20 s at 0.15 of the rates. Its CPU time did not change measurably. |
+| A busy loop wakes for its events, at most 16 times a tick, instead of polling 8 times. Its thread waits in `ppoll` and keeps its processor, and finished disk work runs the loop itself. | On 3 CPUs at 45,000 reads/s and 1,500 writes/s, interleaved: read p50 3.4 to 3.0 ms, write p50 6.6 to 4.7, cores 1.21 to 1.24. At the reference load, a commit took 5.4 to 6.1 ms against 5.5 to 8.0, and **the effect on clients and cores is within the noise**. |
+
+## Built and not kept
+
+A run that switched the last change and these two in random order **is void**: the host withheld 12 cores, and 1.9M requests failed. It had no violation.
+
+| Patch in `experiments/` | Evidence |
+|---|---|
+| `fewer-woken-workers.patch`: wake one gRPC worker for each 0.3 cores of work, and let it serve the parked ones | An earlier form saved 0.2 to 0.5 gateway cores, but had a read p50 of 9.5 and 11.4 ms against 6.8 and 8.3, in a fixed order |
+| `paced-drain.patch`: apply [the duty cycle](background-pacing.md) to the drain of a write buffer, which takes a core for about 130 ms on all replicas at once | Unmeasured |
+
+With both and the last change, on 3 CPUs, three alternating runs of 3 s had 2,700 to 3,900 sequential reads/s against 2,300 to 3,100, 97,000 to 107,000 with 512 readers against
+75,000 to 83,000, and 22,000 to 27,000 writes/s against 22,000 to 31,000.
+
+## What failed
+
+These ran in a fixed order, which confounds them with the period of the flushes. None showed a gain that justified a randomized run.
+
+| Attempt | Result |
+|---|---|
+| The loop reads all client sockets itself | The loop becomes the bottleneck: read p50 12.1 ms against 9.5 |
+| Ticks of 2 ms, on all nodes or on gateways only | No shorter reads in five of six variants, because each step waits for a CPU. Coordinators take 0.9 to 1.0 cores instead of 0.55. |
+| Each gateway ticks in its own phase; scheduler slices of 0.3 ms; 16 polls a tick | Within the noise |
+| `GOMAXPROCS=4` | A third less waiting in the gateways' run queues, and read p50 8.7 against 10.4. It would also cap lists and catch-up. |
+
+I expected the tick and the polls to explain the median, since they do on idle CPUs. They explain about 3 ms of it.
+
+## Cost of the features since v0.5.0
+
+The default indexes take 0.15 cores over all replicas, half of it to decompress the old and the new pod. Hints and bounds for watches do not appear in the profile.
+`BenchmarkDelivery` takes 5 to 25% longer by the medians of three runs on a busy machine. That is under 0.2 µs a delivery, or 0.03 cores.
+
+## Not tried
+
+Recycling the values of reads, which are now 37% of a gateway's allocated bytes. Starting the flushes of a shard's replicas at different times. Edge-triggered epoll, at most 0.06 cores.
