@@ -81,3 +81,21 @@ The default indexes take 0.15 cores over all replicas, half of it to decompress 
 ## Not tried
 
 Recycling the values of reads, which are now 37% of a gateway's allocated bytes. Starting the flushes of a shard's replicas at different times. Edge-triggered epoll, at most 0.06 cores.
+
+## Beside v0.5.0
+
+`scripts/measure_load.py steady --duration 30` with 4M objects and the generator of 58e72b56, in the order of the rows. No run had a failed request or a violation.
+
+| Build | Cores | Gateways; storage nodes | Withheld by the host | Read p50 / p99 | Write | Watcher |
+|---|---|---|---|---|---|---|
+| b99bb6da | 11.2 | 7.1; 4.5 | 0.2 | 7.1 / 22.5 | 16.0 / 48.5 | 16.4 / **50.3** |
+| 58e72b56 | 11.4 | 7.1; 4.7 | 0.0 | 5.4 / 14.5 | 10.4 / 23.9 | 10.8 / 24.9 |
+| b99bb6da | 11.1 | 7.0; 4.3 | 0.0 | 6.2 / 14.6 | 13.2 / 29.2 | 13.5 / 30.5 |
+| 58e72b56 | 12.1 | 7.2; 5.0 | 0.1 | 5.8 / 19.0 | 10.9 / 29.5 | 11.3 / 31.5 |
+| b99bb6da | 11.5 | 7.3; 4.6 | 0.1 | 6.9 / 19.9 | 14.7 / 31.9 | 15.2 / 34.6 |
+| 58e72b56 | 12.2 | 7.3; 5.0 | 0.1 | 8.7 / **210** | 22.2 / **3,255** | 24.4 / **3,506** |
+
+"Cores" is the busy time of the servers' CPUs. The roles' figures come from the processes' own counters, and their sum is 0.6 to 1.0 higher with the coordinators.
+
+**The last run is not diagnosed.** Its worst seconds were 3 to 6, with a p99 of up to 1,900 ms for reads and 4,000 for writes. Even its median second had 29 and 47.
+The generator lagged by at most 41 ms, and the host withheld little CPU. The disk's latency was not recorded, and the nodes' logs were not kept.
