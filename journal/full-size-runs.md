@@ -39,7 +39,7 @@ That is 655 core-hours. One piece of work may use 1,000 and the project 6,000, s
 
 ## What the runs do not show
 
-- The storm makes all watches relist. Their revisions have not expired, which only [`TestExpiredWatchesRelist`](../docs/performance.md#expired-watches) stages.
+- The storm makes all watches relist. Their revisions have not expired, which only [`TestExpiredWatchesRelist`](earlier-figures.md#expired-watches) stages.
 - The part of a disk that loses unsynced writes in a power cut has only 8 GiB. With the data outside it, the cut ends the processes without closing their connections, but the page cache survives.
 - The zone is lost by SIGKILL, so peers get resets. Each gateway machine has gateways of all three zones, because a generator's traffic to another machine would cost more than kshard's own.
 - The API servers use another key prefix than the generators, and one client each. They show wrong answers and failures, and add no load worth counting.
