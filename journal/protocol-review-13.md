@@ -45,3 +45,8 @@ Every command succeeded at its first attempt. It did not use systemd or separate
 - `--gateway-host` was used but never explained.
 - The deployment page did not lead to kshard-apiserver, or to an API server's other flags.
 - The steps of a restore named neither the indexes nor the new cluster's certificates.
+
+## The event loop's waits
+
+A model that did not write 03f90967 read it, and found no lost wake-up: the mailbox sets and calls the wake function under its mutex, and a wait lasts at most 8 ms.
+The waiting goroutine keeps its processor, for which each node has one more than it has cores.

@@ -133,3 +133,34 @@ func TestPromotionFixesTheLimitOfAStandby(t *testing.T) {
 		w.requireRefusal(task, ingest.Request{Operation: ingest.AdvanceStandby, Standby: &actual}, "has been promoted")
 	})
 }
+
+func TestSplitOfABaseFollowsTheRequestedKeyCount(t *testing.T) {
+	runBackupSeeds(t, func(w *lossyWorkload, task *eventloop.Task) {
+		revision := w.readRevision(task)
+		for _, route := range w.getState().Routing {
+			objects := w.readObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: revision}, []keyspace.Span{route.Span})
+			expected := ""
+			if len(objects) > 1 {
+				expected = objects[1].Key
+			}
+			actual := w.requireDataCall(task, ingest.Request{Operation: ingest.FindSplit, Span: route.Span, Revision: revision, KeyCount: 1}).NextKey
+			if actual != expected {
+				w.failTask(task, ruleRecovery, "span %v splits at %q, expected %q", route.Span, actual, expected)
+			}
+		}
+		w.requireRefusal(task, ingest.Request{Operation: ingest.FindSplit, Revision: revision}, "is not positive")
+		w.requireRefusal(task, ingest.Request{Operation: ingest.ReportBackup}, "has no report")
+	})
+}
+
+func TestReportOfABaseReachesTheCatalog(t *testing.T) {
+	runBackupSeeds(t, func(w *lossyWorkload, task *eventloop.Task) {
+		report := cluster.ContinuousBackup{ArchiveID: 1, HeldRevision: w.readRevision(task)}
+		w.crashAtRandomSteps(task, w.machines)
+		w.requireDataCall(task, ingest.Request{Operation: ingest.ReportBackup, Backup: &report})
+		w.waitUntil(task, "the catalog to have the hold", func() bool {
+			backups := w.getState().ContinuousBackups
+			return len(backups) == 1 && backups[0].HeldRevision == report.HeldRevision
+		})
+	})
+}

@@ -61,7 +61,9 @@ func TestSeedsReachMechanismsOfLargeClusters(t *testing.T) {
 	t.Setenv("GOCOVERDIR", counterDirectory)
 	runCommand(t, program, "run", "--seeds", fmt.Sprint(*seedCount))
 	// A recovery may lose writes, which the checks of kshard-sim forbid, so those scenarios are tests.
-	runCommand(t, "go", "test", "-count=1", "-coverpkg", internalPath+"...", "-run", "LostMajority|RestoredObjects|DecidedByACatalogRecovery|OperationsOfAPartialBackup", "..", "-args", "-test.gocoverdir", counterDirectory)
+	// So are those of the continuous backup.
+	const scenarios = "LostMajority|RestoredObjects|DecidedByACatalogRecovery|OperationsOfAPartialBackup|ChangesHave|ChangesMark|OfAStandby|OfABase"
+	runCommand(t, "go", "test", "-count=1", "-coverpkg", internalPath+"...", "-run", scenarios, "..", "-args", "-test.gocoverdir", counterDirectory)
 
 	for _, match := range packagePattern.FindAllStringSubmatch(runCommand(t, "go", "tool", "covdata", "percent", "-i", counterDirectory), -1) {
 		if !strings.HasPrefix(match[1], "bench") && !strings.HasPrefix(match[1], "simulation") {
