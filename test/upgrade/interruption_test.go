@@ -31,7 +31,7 @@ func (f *fixture) recordObjects() (requireObjects func()) {
 	}
 }
 
-// runAndKillNodes runs nodes for duration, or until one logs an activation, and reports whether one has.
+// runAndKillNodes runs nodes for duration, or until one logs an activation, and reports whether the activation is known.
 func (f *fixture) runAndKillNodes(nodes []harness.Node, duration time.Duration) (isActivated bool) {
 	var processes []*harness.Process
 	for _, node := range nodes {
@@ -43,11 +43,19 @@ func (f *fixture) runAndKillNodes(nodes []harness.Node, duration time.Duration) 
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && !slices.ContainsFunc(processes, hasActivated); {
 		time.Sleep(time.Millisecond)
 	}
+	// An activation that was proposed just before a crash commits after the restart, and no node logs it.
+	if duration > 2*time.Second && !slices.ContainsFunc(processes, hasActivated) {
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+		defer cancel()
+		output, err := f.RunSubcommand(ctx, "status")
+		isActivated = err == nil && strings.Contains(output, fmt.Sprint("format version: ", codec.MinActiveVersion))
+		f.t.Logf("no node has logged the activation within %v; status shows it: %t", duration, isActivated)
+	}
 	for _, process := range processes {
 		require.False(f.t, process.HasExited(), process.ReadLog(f.t))
 		process.Kill()
 	}
-	return slices.ContainsFunc(processes, hasActivated)
+	return isActivated || slices.ContainsFunc(processes, hasActivated)
 }
 
 func TestOldDataOpensWholeAfterCrashesDuringTheActivation(t *testing.T) {
@@ -61,7 +69,7 @@ func TestOldDataOpensWholeAfterCrashesDuringTheActivation(t *testing.T) {
 			f.installProgram(harness.BuildKshard(t))
 			// The earlier crashes interrupt the opening of the disks. The last one precedes the activation on some nodes.
 			for duration := 20 * time.Millisecond; !f.runAndKillNodes(nodes, duration); duration += duration / 2 {
-				require.Less(t, duration, 30*time.Second, "no node has logged the activation")
+				require.Less(t, duration, 30*time.Second, "the format version is not activated")
 			}
 			f.runAndKillNodes(nodes, 300*time.Millisecond)
 			f.Start(t)
