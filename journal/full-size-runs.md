@@ -37,6 +37,11 @@ That is 655 core-hours. One piece of work may use 1,000 and the project 6,000, s
 - **The cores of run 3 are a guess.** 305 shards and 80 gateways share few packets, so the load is about 500,000 messages/s. At 16,000 a core, sent and received, that is 60 cores
   before any other work.
 
+## First attempts
+
+The questions are the same, but for minutes: does each layout form, fill and carry its load at all, and what fails first? Less history needs fewer disks, so
+`short-hour` has 12 storage machines and one for the backup (110 cores), and `short-headroom` has 24 (288 cores). `many-nodes` keeps its fleet. The estimate for all three is 220 core-hours.
+
 ## What the runs do not show
 
 - The storm makes all watches relist. Their revisions have not expired, which only [`TestExpiredWatchesRelist`](earlier-figures.md#expired-watches) stages.

@@ -35,6 +35,11 @@ LAYOUTS = {
     "hour": Layout(6, 6, 24, 24, 16, 5, "--start-delay=90 --event-delay=190 --move-shard-count=8 --timeline-step=60"),
     "headroom": Layout(21, 21, 36, 36, 48, 0, "--objects=50000000 --scale=4 --start-delay=300 --timeline-step=10"),
     "many-nodes": Layout(15, 80, 24, 915, 305, 0, "--start-delay=180 --event-delay=130"),
+    # These have disks for about ten and three minutes of history.
+    "short-hour": Layout(
+        6, 6, 12, 12, 12, 1, "--start-delay=60 --event-delay=40 --list-delay=190 --storm-delay=280 --move-shard-count=4"
+    ),
+    "short-headroom": Layout(21, 21, 24, 24, 48, 0, "--objects=50000000 --scale=4 --start-delay=180"),
 }
 SMALL_FLAGS = (
     "--objects=20000 --scale=0.004 --memory-limit=256MiB --move-shard-count=2 --timeline-step=5"
