@@ -11,6 +11,7 @@ import json
 import mmap
 import multiprocessing
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -19,6 +20,7 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 from multiprocessing.synchronize import Barrier
@@ -32,7 +34,14 @@ SCENARIO_FLAGS = {
     "storm": ["--storm-at", "10s", "--page-size", "500", "--end-after-storm"],
     "storm-stream": ["--storm-at", "10s", "--stream-relists", "--list-timeout", "5m", "--end-after-storm"],
     "list": ["--list-type", "pods", "--list-page-size", "5000"],
+    "move": [],
+    "cold-start": [],
 }
+# The move of events starts at this second of the load, and that of leases after it.
+MOVE_START_SECOND = 10
+# In a cold start, the nodes stop and start this many seconds before the load.
+STOP_LEAD_SECONDS, START_LEAD_SECONDS = 12, 2
+SLO_MILLISECONDS = {"read": 25, "write": 50, "write_to_watcher": 50}
 POINT_OPERATIONS = {"read": "read", "write": "write", "write_to_watcher": "watcher"}
 # The memory that the nodes, their files and the generator use for each object of the dataset.
 TOUCHED_BYTES_PER_OBJECT = 20_000
@@ -56,6 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate-scale", type=float, default=1, help="factor on 150,000 reads/s and 25,000 writes/s")
     add("--duration", type=int, default=60, help="seconds of a scenario without a storm")
     add("--storm-timeout", type=int, default=300, help="seconds after which the load of a storm ends at the latest")
+    add("--start-delay", type=int, default=30, help="seconds from the generator's start to the load of a cold start")
     add("--shards", type=int, default=12, help="number of shards")
     add("--storage-nodes", type=int, default=6, help="number of storage nodes")
     add("--gateways", type=int, default=4, help="number of gateways")
@@ -131,12 +141,18 @@ def compute_p99(counts: Counter[int]) -> int:
     return 0
 
 
-def format_operation(report: Report, operation: str) -> str:
+def count_latencies(report: Report, operation: str) -> defaultdict[int, Counter[int]]:
+    """Returns the number of successes for each second of the load and each latency in milliseconds."""
     counts_by_second: defaultdict[int, Counter[int]] = defaultdict(Counter)
     for entry in report["timeline"]:
         if entry["operation"] == operation and entry["second"] < report["warmup_seconds"] + report["measured_seconds"]:
             counts = entry.get("latency_counts", {})
             counts_by_second[entry["second"]].update({int(key): count for key, count in counts.items()})
+    return counts_by_second
+
+
+def format_operation(report: Report, operation: str) -> str:
+    counts_by_second = count_latencies(report, operation)
     seconds = sorted(((compute_p99(counts), second) for second, counts in counts_by_second.items()), reverse=True)
     worst = " ".join(f"{p99}@{second}" for p99, second in seconds[:3])
     row = report["operations"][operation]
@@ -174,6 +190,56 @@ def print_summary(scenario: str, report: Report, samples: list[CpuSample]) -> No
     )
 
 
+def format_window(report: Report, seconds: range) -> str:
+    latencies = [count_latencies(report, operation) for operation in POINT_OPERATIONS]
+    p99s = [compute_p99(sum((counts[second] for second in seconds), Counter())) for counts in latencies]
+    failed_count = sum(entry["errors"] for entry in report["timeline"] if entry["second"] in seconds)
+    return f"p99 {'/'.join(map(str, p99s))}, failed {failed_count}"
+
+
+def print_moves(report: Report, data_directory: Path) -> None:
+    """Prints each move that the controller has logged during the load, with the latencies of its seconds."""
+    load_time = datetime.fromisoformat(report["start_time"]).timestamp()
+    pattern = (
+        r'time=(\S+) .*"moved a span".* span="\[\\"(\S+)\\",.* copied_bytes=(\d+) copy=(?:(\d+)m(?!s))?([\d.]+)(m?)s'
+    )
+    logs = "".join(path.read_text() for path in data_directory.glob("nodes/*/node.log"))
+    for end_time, prefix, byte_count, minutes, number, unit_prefix in re.findall(pattern, logs):
+        duration = 60 * int(minutes or 0) + float(number) / (1000 if unit_prefix else 1)
+        end, megabytes = datetime.fromisoformat(end_time).timestamp() - load_time, int(byte_count) / 1e6
+        if end > 0:
+            window = format_window(report, range(int(end - duration), int(end) + 1))
+            print(
+                f"  move    {prefix} {megabytes:.0f} MB in seconds {end - duration:.1f} to {end:.1f}, "
+                f"{megabytes / duration:.0f} MB/s; {window}"
+            )
+
+
+def print_cold_start(report: Report) -> None:
+    """Prints times from the start of the nodes. "Within the SLO" needs 3 consecutive seconds."""
+    seconds = range(int(report["measured_seconds"]))
+    failed_seconds = {entry["second"] for entry in report["timeline"] if entry["errors"]}
+    slow_seconds = set(failed_seconds)
+    for operation, limit in SLO_MILLISECONDS.items():
+        counts = count_latencies(report, operation)
+        slow_seconds |= {second for second in seconds if not 0 < compute_p99(counts[second]) <= limit}
+    recovery = next((first for first in seconds[:-2] if slow_seconds.isdisjoint(range(first, first + 3))), None)
+    failures = (
+        f"the last failure after {START_LEAD_SECONDS + max(failed_seconds) + 1} s" if failed_seconds else "no failure"
+    )
+    within_slo = "never" if recovery is None else f"after {START_LEAD_SECONDS + recovery} s"
+    window = format_window(report, seconds[5 - START_LEAD_SECONDS :])
+    print(f"  start   {failures}; within the SLO {within_slo}; from 5 s on, {window}")
+
+
+def evict_files(directory: Path) -> None:
+    """Removes the files in directory from the page cache."""
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with path.open("rb") as file:
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class Cluster:
     """The commands that act on one `kshard dev` cluster."""
 
@@ -186,18 +252,45 @@ class Cluster:
     def run_admin_command(self, *arguments: str) -> str:
         return subprocess.check_output([self.options.server, *arguments, "--endpoints", self.endpoints], text=True)
 
-    @contextlib.contextmanager
-    def run_nodes(self) -> Iterator[None]:
+    def start_nodes(self) -> None:
         options = self.options
         command = ["taskset", "-c", options.server_cpus, options.server, "dev", "--data-dir", str(self.data_directory)]
         command += ["--listen", f"127.0.0.1:{options.port}", "--shards", str(options.shards)]
         command += ["--storage-nodes", str(options.storage_nodes), "--gateways", str(options.gateways)]
-        with subprocess.Popen(command + options.server_flags, stdout=subprocess.DEVNULL) as process:
-            try:
-                self.run_admin_command("status", "--wait-until-safe", "2m")
-                yield
-            finally:
-                process.terminate()
+        self.process = subprocess.Popen(command + options.server_flags, stdout=subprocess.DEVNULL)
+
+    def stop_nodes(self) -> None:
+        self.process.terminate()
+        self.process.wait()
+
+    @contextlib.contextmanager
+    def run_nodes(self) -> Iterator[None]:
+        self.start_nodes()
+        try:
+            self.run_admin_command("status", "--wait-until-safe", "2m")
+            yield
+        finally:
+            self.stop_nodes()
+
+    def restart_nodes(self, load_time: float) -> None:
+        """Restarts all nodes with none of their files in the page cache. A sleep fails if its end has passed."""
+        time.sleep(load_time - STOP_LEAD_SECONDS - time.time())
+        self.stop_nodes()
+        evict_files(self.data_directory)
+        touch_memory(self.options.objects * TOUCHED_BYTES_PER_OBJECT // 2)  # The host may have taken it back.
+        time.sleep(load_time - START_LEAD_SECONDS - time.time())
+        self.start_nodes()
+
+    def move_busy_types(self, status: Report) -> None:
+        """Moves events and then leases, each to an empty shard that has no node in common with its source."""
+        time.sleep(MOVE_START_SECOND)
+        nodes = {shard["id"]: set(shard["replicas"]) for shard in status["shards"]}
+        empty_shards = sorted(nodes.keys() - {span["shard"] for span in status["spans"]})
+        for name in ("events", "leases"):
+            source = next(row["shards"][0] for row in status["types"] if row["name"] == name)
+            destination = min((len(nodes[shard] & nodes[source]), shard) for shard in empty_shards)[1]
+            empty_shards.remove(destination)
+            self.run_admin_command("move", name, "--to", str(destination))
 
     def split_pods(self) -> None:
         description = subprocess.check_output([*self.generator, "describe", "pods", *self.dataset_flags], text=True)
@@ -223,25 +316,37 @@ class Cluster:
         command += ["--read-rate", str(150_000 * options.rate_scale), "--write-rate", str(25_000 * options.rate_scale)]
         command += ["--keys-only-snapshots", "--strict-revisions", "--warmup", "0s", "--duration", f"{duration}s"]
         command += ["--output", "json", *SCENARIO_FLAGS[scenario], *options.run_flags]
-        nodes = json.loads(self.run_admin_command("status", "--output", "json"))["nodes"]
+        command += ["--start-delay", f"{options.start_delay}s"] if scenario == "cold-start" else []
+        status = json.loads(self.run_admin_command("status", "--output", "json"))
         report_path, log_path = report_directory / f"{scenario}.json", report_directory / f"{scenario}.log"
         variables = {"ENDPOINTS": self.endpoints, "DATA_DIRECTORY": str(self.data_directory), "SCENARIO": scenario}
-        samples, companion = [], None
+        samples, companion, action, has_load_started = [], None, None, False
         with report_path.open("w") as output, log_path.open("w") as log, contextlib.ExitStack() as cleanup:
             # The history stays in memory, because on the cluster's disk it would delay each fsync.
             process = subprocess.Popen(command, stdout=output, stderr=log, env=os.environ | {"TMPDIR": "/dev/shm"})
+            executor = cleanup.enter_context(ThreadPoolExecutor())
             cleanup.callback(process.kill)
+            if scenario == "cold-start":
+                action = executor.submit(self.restart_nodes, time.time() + options.start_delay)
             while process.poll() is None:
-                samples.append(take_cpu_sample(parse_cpu_list(options.server_cpus), nodes))
-                if options.during and not companion and "starting the load" in log_path.read_text():
-                    companion = subprocess.Popen(options.during, shell=True, env=os.environ | variables)
+                samples.append(take_cpu_sample(parse_cpu_list(options.server_cpus), status["nodes"]))
+                if not has_load_started and (has_load_started := "starting the load" in log_path.read_text()):
+                    if options.during:
+                        companion = subprocess.Popen(options.during, shell=True, env=os.environ | variables)
+                    if scenario == "move":
+                        action = executor.submit(self.move_busy_types, status)
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
+        if action:
+            action.result()
         if companion:
             companion.wait()
         if process.returncode != 0:
             print(log_path.read_text()[-600:], file=sys.stderr)
         if report := report_path.read_text():
             print_summary(scenario, json.loads(report), samples)
+            print_moves(json.loads(report), self.data_directory)
+            if scenario == "cold-start":
+                print_cold_start(json.loads(report))
         return process.returncode
 
 

@@ -15,7 +15,7 @@ import (
 )
 
 // The scripted shard stands for one whose replicas all load their caches, and serve half of the load meanwhile.
-// scripts/measure-cold-start.sh shows the issue on real processes.
+// `scripts/measure_load.py cold-start` shows the issue on real processes.
 func TestKnownIssueLoadAboveTheColdCapacityFails(t *testing.T) {
 	const cacheLoadDuration = 30 * time.Second
 	s := startSlowShard(t)
