@@ -1,6 +1,6 @@
 //go:build !linux
 
-package raftgroup
+package raftstore
 
 // GetFileIdentity implements Options.GetFileIdentity.
 func GetFileIdentity(path, anchorPath string) (string, error) {

@@ -77,7 +77,7 @@ func NewStore(loop *eventloop.Loop, options Options, mark *witness.DurableLSN, f
 // OpenLog opens or creates the log, and loads the manifest. A new log gets a random disk ID.
 func (s *Store) OpenLog() (DiskRecord, error) {
 	options := s.options.WAL
-	options.MustOmitSalt, options.GetSecret = func() bool { return !s.loop.IsVersionActive(codec.Version5) }, decodeDiskID
+	options.GetSecret = decodeDiskID
 	log, err := wal.Open(s.options.FS, s.Files.GetStorePath(LogName), options)
 	if err != nil {
 		return DiskRecord{}, err

@@ -31,7 +31,7 @@ func forgeRecords(id segmentID, start, end int64) (data []byte) {
 
 func newSaltOptions(isSalted bool) Options {
 	options := testOptions
-	options.MustOmitSalt = func() bool { return !isSalted }
+	options.omitsSalt = !isSalted
 	options.GetSecret = func(key string, value []byte) uint64 {
 		if key != secretKey {
 			return 0
@@ -124,8 +124,7 @@ func TestDataOfATornWriteIsNeverARecord(t *testing.T) {
 
 func TestOnlySaltedSegmentsReuseFiles(t *testing.T) {
 	disk, entryCount := vfs.NewMem(), uint64(0)
-	// The last process does not know yet that it may use a salt.
-	for index, isSalted := range []bool{false, true, false} {
+	for index, isSalted := range []bool{false, true, true} {
 		log, hasReusedFile := openWithSalt(t, disk, isSalted), false
 		requireIntactLog(t, log, entryCount)
 		for range 100 {

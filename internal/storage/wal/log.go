@@ -45,11 +45,11 @@ type Options struct {
 	SegmentSize int64
 	// CacheSize bounds the bytes of recent entries in memory. The default is at most two segments.
 	CacheSize int64
-	// MustOmitSalt reports whether release v0.4.0 may still have to open the log. The caller of Write calls it.
-	MustOmitSalt func() bool
 	// GetSecret returns a number that clients do not know, if the value of key holds one, and otherwise zero.
 	// Release v0.4.0 must have written the same number in every Batch with Updates. See trimFormerContents.
 	GetSecret func(key string, value []byte) uint64
+	// omitsSalt lets tests write the segments of release v0.4.0.
+	omitsSalt bool
 }
 
 // Position identifies a Raft entry.
@@ -133,7 +133,7 @@ func (l *Log) needsNewSegment() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	active := l.getActiveSegment()
-	return active.length >= l.options.SegmentSize || active.sequence == max(l.damagedSequence, l.sealedSequence) || active.salt == "" && l.canUseSalt()
+	return active.length >= l.options.SegmentSize || active.sequence == max(l.damagedSequence, l.sealedSequence) || active.salt == "" && !l.options.omitsSalt
 }
 
 func (l *Log) appendBatch(metadata *record, batch Batch) error {

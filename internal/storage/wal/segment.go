@@ -97,17 +97,13 @@ func (l *Log) startSegment() error {
 		checkpoint.firstSequence = sequence
 	}
 	id, version := segmentID{sequence: sequence}, uint32(unsaltedVersion)
-	if l.canUseSalt() {
+	if !l.options.omitsSalt {
 		salt := make([]byte, saltSize)
 		rand.Read(salt)
 		id.salt, version = string(salt), formatVersion
 	}
 	data, _ := appendRecord(encodeFileHeader(version), id, fileHeaderSize, checkpoint, nil)
 	return l.installSegment(id, data)
-}
-
-func (l *Log) canUseSalt() bool {
-	return len(l.segments) > 0 && l.getActiveSegment().salt != "" || l.options.MustOmitSalt == nil || !l.options.MustOmitSalt()
 }
 
 // installSegment writes data to a spare or new file and only then gives it a segment's name, so that a
