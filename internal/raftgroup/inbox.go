@@ -62,8 +62,7 @@ func (s *groupSet) findRecipient(header *raftstore.PeerHeader) *Group {
 func (s *groupSet) acceptPeerMessage(header *raftstore.PeerHeader) *Group {
 	group := s.findRecipient(header)
 	if group != nil {
-		sender := group.peers.getPeer(header.From)
-		sender.contactTime, sender.disk = s.loop.GetTime(), header.Mark.Disk
+		group.peers.getPeer(header.From).contactTime = s.loop.GetTime()
 	}
 	return group
 }

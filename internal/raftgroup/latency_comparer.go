@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -16,9 +15,6 @@ const (
 	transferDelay = 2 * time.Second
 	// A transfer suspends the writes, so one that has failed is repeated only after a further transferRetryDelay.
 	transferRetryDelay = 3 * time.Second
-	// A follower of v0.3.0 reports no quorum latency, and counts as having unknownLatency. A controller of that release
-	// relies on a leader without the coordinators to transfer by itself.
-	unknownLatency = time.Second
 	// A disk counts as stalled from one write of stalledDiskLatency until the end of its penalty.
 	stalledDiskLatency = time.Second
 	// A leader transfers once one log write has lasted maxLeaderStallAge. The controller, which also returns the
@@ -71,15 +67,15 @@ func (c *latencyComparer) measureLatencies(diskStallAge time.Duration) {
 	}
 }
 
-// recordReport takes the quorum latency of a follower. A follower of v0.3.0 reports zero, for unknown.
+// recordReport stores latency, the quorum latency that follower has reported.
 func (c *latencyComparer) recordReport(follower *peer, latency time.Duration) {
-	if follower.quorumLatency = latency; !c.loop.Tuning.Health.IsFarSlower(c.quorumLatency, cmp.Or(latency, unknownLatency)) {
+	if follower.quorumLatency = latency; !c.loop.Tuning.Health.IsFarSlower(c.quorumLatency, latency) {
 		follower.fasterTerm = 0
 	} else if follower.fasterTerm != c.core.GetTerm() {
 		follower.fasterTerm, follower.fasterTime = c.core.GetTerm(), c.loop.GetTime()
 	}
 	// A follower whose disk has recovered reports exactly stalledDiskLatency until its penalty ends.
-	if latency == 0 || latency > stalledDiskLatency {
+	if latency > stalledDiskLatency {
 		follower.healthyTerm = 0
 	} else if follower.healthyTerm != c.core.GetTerm() {
 		follower.healthyTerm, follower.healthyTime = c.core.GetTerm(), c.loop.GetTime()
@@ -91,10 +87,9 @@ func (c *latencyComparer) transferToFasterFollower() {
 	minLatency := time.Duration(math.MaxInt64)
 	for _, voter := range c.core.applied.Voters {
 		follower, reportAge := c.peers.getPeer(voter), c.loop.GetPath(voter.GetNode()).RoundTrip
-		latency := cmp.Or(follower.quorumLatency, unknownLatency)
 		if follower.fasterTerm == c.core.GetTerm() && c.loop.GetTime() >= follower.fasterTime+transferDelay+reportAge &&
-			c.peers.isPeerActive(voter) && latency < minLatency {
-			successor, minLatency = voter, latency
+			c.peers.isPeerActive(voter) && follower.quorumLatency < minLatency {
+			successor, minLatency = voter, follower.quorumLatency
 		}
 	}
 	if successor != 0 && c.core.raft.BasicStatus().LeadTransferee == 0 && c.transferLeadership(successor.GetNode()) {

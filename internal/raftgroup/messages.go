@@ -60,6 +60,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 }
 
 func (m *raftMessage) codeCommonFields(c *codec.Codec, commit, rejectHint *uint64) {
+	c.RequireVersion(codec.Version3, true)
 	m.PeerHeader.Code(c)
 	codec.CodeInt(c, &m.Type)
 	codec.CodeInt(c, &m.LogTerm)
@@ -71,9 +72,7 @@ func (m *raftMessage) codeCommonFields(c *codec.Codec, commit, rejectHint *uint6
 	codec.CodeList(c, &m.Entries, (*raftEntry).Code)
 	c.CodeBool(&m.IsNearFull)
 	codec.CodeInt(c, &m.SenderCommit)
-	if c.HasVersion(codec.Version3) {
-		codec.CodeInt(c, &m.LogChecksum)
-	}
+	codec.CodeInt(c, &m.LogChecksum)
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.Usage.TotalBytes)
 		codec.CodeInt(c, &m.Usage.FreeBytes)

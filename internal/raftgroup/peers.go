@@ -17,7 +17,6 @@ import (
 // peer is what a replica knows about another member.
 type peer struct {
 	contactTime time.Duration
-	disk        domain.DiskID
 	isNearFull  bool
 	// usage is zero unless the peer is near full.
 	usage diskspace.Usage

@@ -39,7 +39,7 @@ func init() { wire.Register[rankQuery]() }
 func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) bool {
 	successor, log := state.FindShard(recovery.Successor), c.store.DescribeLog(id, nil)
 	last := raftstore.HistoryPoint{Index: log.LastIndex, Term: log.LastTerm}
-	if !c.loop.IsVersionActive(codec.Version5) || !c.store.Alarms.IsActive(successor.ID, cluster.AlarmNoSpace) || !c.isSourcePrefix(recovery, id) {
+	if !c.store.Alarms.IsActive(successor.ID, cluster.AlarmNoSpace) || !c.isSourcePrefix(recovery, id) {
 		return false
 	}
 	// Otherwise a copy would not fit in the space of id either.

@@ -123,7 +123,7 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record rafts
 		c.loop.StartTask(c.forkArchiver.reportPreservedDatabases)
 	}
 	switch {
-	case err != nil || len(members) == 0 || !c.loop.IsVersionActive(codec.Version5):
+	case err != nil || len(members) == 0:
 	case isDrained:
 		earlier := c.listDrainedReplicas()
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestKeyHashIsStable(t *testing.T) {
@@ -70,17 +68,4 @@ func TestReaderAdvancesTheStorePastARestartedMember(t *testing.T) {
 	c.allocateRevisions(node, 1)
 	current, bound = c.readBound(node, 1)
 	require.Less(t, bound, current)
-}
-
-func TestEpochWithBoundsRefusesUndeclaredWrites(t *testing.T) {
-	c, node := startClusterWithBounds(t)
-	var relayed wire.Message
-	isRefused := false
-	node.Run(func() {
-		eventloop.Handle(node.Loop, func(eventloop.Caller, *allocateRefusal) { isRefused = true })
-		node.Loop.Notify(1, &allocateRequest{Epoch: 1, Count: 1})
-		node.Loop.Call(1, &relayRequest{Count: 1}, time.Second, func(reply wire.Message, _ error) { relayed = reply })
-	})
-	c.waitUntil(func() bool { return isRefused && relayed != nil })
-	require.IsType(t, &wire.Refusal{}, relayed)
 }

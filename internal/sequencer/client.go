@@ -48,8 +48,6 @@ type Client struct {
 	// epoch and members are the newest known membership. The epoch is zero before the first.
 	epoch   uint64
 	members []domain.NodeID
-	// undeclaredEpoch is the newest epoch that is known to accept writes without a declaration.
-	undeclaredEpoch uint64
 	// recoveryRevision is that of the last recovery in the view, or zero.
 	recoveryRevision domain.Revision
 	// suspected holds the members that no allocation waits for. They still get every request.
@@ -110,9 +108,6 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 			c.maxAdvanceDelay = min(cluster.GetMinRetryInterval(len(state.Nodes)), time.Second)
 		} else {
 			c.maxAdvanceDelay = 0 // A gateway would take its own delay for a stall.
-		}
-		if !state.Sequencer.HasBounds {
-			c.undeclaredEpoch = state.Sequencer.Epoch
 		}
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))

@@ -171,8 +171,7 @@ func buildRefusal(state *cluster.State) *allocateRefusal {
 }
 
 func (m *Member) canServe(request *allocateRequest) bool {
-	hasUndeclaredWrites := m.bounds != nil && request.Count > 0 && !request.IsDeclared
-	return request.Epoch == m.epoch && m.IsServing() && !hasUndeclaredWrites && request.MinBound <= m.ceiling
+	return request.Epoch == m.epoch && m.IsServing() && request.MinBound <= m.ceiling
 }
 
 // reserveValues advances the counter, and returns false if that would exceed the ceiling or enter the gap.

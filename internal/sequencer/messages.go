@@ -25,7 +25,7 @@ type allocateRequest struct {
 	Claims     []Claim
 	// SendTime is the client's clock, which the reply repeats.
 	SendTime time.Duration
-	// IsDeclared is false only in version 2, which lacks the fields from here on.
+	// IsDeclared is always true, because a member of v0.5.0 requires that.
 	IsDeclared bool
 	// The member raises the bounds of WrittenKeys to Floor and all bounds to MinBound. It reports those of ReadKeys.
 	WrittenKeys, ReadKeys []KeyHash
@@ -36,18 +36,17 @@ type allocateRequest struct {
 
 // Code implements codec.Coder.
 func (m *allocateRequest) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	codec.CodeInt(c, &m.Epoch)
 	codec.CodeInt(c, &m.Allocation)
 	codec.CodeInt(c, &m.Floor)
 	codec.CodeInt(c, &m.Count)
 	codec.CodeList(c, &m.Claims, (*Claim).Code)
 	codec.CodeInt(c, &m.SendTime)
-	if c.HasVersion(codec.Version3) {
-		c.CodeBool(&m.IsDeclared)
-		codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
-		codec.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
-		codec.CodeInt(c, &m.MinBound)
-	}
+	c.CodeBool(&m.IsDeclared)
+	codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
+	codec.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
+	codec.CodeInt(c, &m.MinBound)
 	if c.HasVersion(codec.Version6) {
 		codec.CodeList(c, &m.ReadTypes, (*ShardType).Code)
 	}
@@ -64,7 +63,7 @@ type allocateReply struct {
 	Count    int64
 	Counter  domain.Revision
 	SendTime time.Duration
-	// Interval is legacyIntervalPerClient for each client. A client of v0.3.0 would leave that time between its requests.
+	// Interval encodes load.ClientCount, as legacyIntervalPerClient for each client.
 	Interval time.Duration
 	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
 	Attester incarnation
@@ -78,6 +77,7 @@ type allocateReply struct {
 
 // Code implements codec.Coder.
 func (m *allocateReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	codec.CodeInt(c, &m.Epoch)
 	codec.CodeInt(c, &m.Allocation)
 	codec.CodeInt(c, &m.Count)
@@ -85,9 +85,7 @@ func (m *allocateReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.SendTime)
 	codec.CodeInt(c, &m.Interval)
 	codec.CodeInt(c, &m.Attester)
-	if c.HasVersion(codec.Version3) {
-		codec.CodeList(c, &m.Bounds, func(bound *domain.Revision, c *codec.Codec) { codec.CodeInt(c, bound) })
-	}
+	codec.CodeList(c, &m.Bounds, func(bound *domain.Revision, c *codec.Codec) { codec.CodeInt(c, bound) })
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.OperationRate)
 	}

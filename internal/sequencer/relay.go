@@ -36,13 +36,12 @@ type relayRequest struct {
 
 // Code implements codec.Coder.
 func (m *relayRequest) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	codec.CodeInt(c, &m.Count)
 	codec.CodeList(c, &m.Claims, (*Claim).Code)
-	if c.HasVersion(codec.Version3) {
-		c.CodeBool(&m.IsDeclared)
-		codec.CodeInt(c, &m.Floor)
-		codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
-	}
+	c.CodeBool(&m.IsDeclared)
+	codec.CodeInt(c, &m.Floor)
+	codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
 }
 
 // GetKind implements wire.Message.
@@ -140,7 +139,7 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 	c.triggerStart()
 	c.Allocate(int(request.Count), func(result Range) {
 		// A caller gets its first revision after a recovery directly, which shows that it knows of that recovery.
-		if (!request.IsDeclared && c.epoch > c.undeclaredEpoch) || request.Floor < c.recoveryRevision {
+		if request.Floor < c.recoveryRevision {
 			c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 			return
 		}

@@ -87,7 +87,7 @@ func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.
 // tickController sets the tick interval of a client's node.
 type tickController struct {
 	loop *eventloop.Loop
-	// ownLoad gives an estimate where reportedLoad has no rate: behind a relay and before format version 4.
+	// ownLoad gives an estimate where reportedLoad has no rate: behind a relay before format version 6.
 	ownLoad      loadMeter
 	reportedLoad load
 	// minRoundTrip covers the current window of ownLoad and lastRoundTrip the one before. A minimum is

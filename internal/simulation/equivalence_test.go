@@ -35,10 +35,9 @@ func (c *script) getOrdinal(revision domain.Revision) int {
 	return index
 }
 
-// formatVersion omits a correct checksum, because two clusters activate the format that adds it at different times.
 func (c *script) formatVersion(version domain.KeyValue) string {
 	return fmt.Sprintf("{%q %q create %d mod %d version %d}",
-		version.Key, payload.RemoveChecksum(version.Key, version.Value), c.getOrdinal(version.CreateRevision), c.getOrdinal(version.ModRevision), version.Version)
+		version.Key, version.Value, c.getOrdinal(version.CreateRevision), c.getOrdinal(version.ModRevision), version.Version)
 }
 
 // call waits for the answer of a random gateway, and appends it to the transcript.

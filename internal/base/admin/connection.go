@@ -47,12 +47,9 @@ func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority st
 // ErrNoCatalog is the status of MemberList on a gateway that is starting.
 var ErrNoCatalog = status.Error(codes.Unavailable, "the gateway has not received the catalog; a new cluster needs all coordinators and storage nodes of its cluster file")
 
-// fetchClusterID uses a call that the gateways of every release answer without another node.
+// fetchClusterID uses a call that a gateway answers without another node.
 func (c *connection) fetchClusterID(ctx context.Context) (uint64, error) {
 	response, err := pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{})
-	if err == nil && response.GetHeader().GetClusterId() == 0 {
-		err = ErrNoCatalog // Up to v0.4.0, such a gateway answers with an empty list.
-	}
 	return response.GetHeader().GetClusterId(), c.convertError(err)
 }
 

@@ -40,8 +40,7 @@ type Sequencer struct {
 	Base domain.Revision `json:"base"`
 	// Ceiling is at or above every counter. It never decreases.
 	Ceiling domain.Revision `json:"ceiling"`
-	// HasBounds makes the members refuse allocations that do not declare their keys, and report the
-	// bounds of keys. It is constant within an epoch, and never cleared.
+	// HasBounds makes the members report the bounds of keys. It is constant within an epoch, and never cleared.
 	HasBounds bool `json:"has_bounds,omitempty" since:"3"`
 	// Gap lies between the first revisions of a new cluster and those that follow a restart. It proves to an import
 	// that no client has them. The first raise of the ceiling removes it.

@@ -23,8 +23,8 @@ const (
 	// Version6 is not released yet.
 	Version6 Version = 6
 
-	// MinVersion is the lowest version that this program decodes. Stored data may have it, and so do the
-	// first messages of a v0.3.0 node that starts without data.
+	// MinVersion is the lowest version that this program decodes. Only stored data has it. A v0.5.0 node
+	// that has yet to learn the active version sends its first messages in Version3.
 	MinVersion = Version2
 	// MinActiveVersion is the lowest version that this program runs in. Its formats need no check.
 	MinActiveVersion = Version5

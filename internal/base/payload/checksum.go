@@ -52,17 +52,3 @@ func AppendVerified(buffer []byte, key string, stored []byte) ([]byte, error) {
 	}
 	return AppendDecoded(buffer, stored)
 }
-
-// RemoveChecksum returns the value of key in the form of format version 3. It returns an altered value
-// unchanged, so that every reader refuses it.
-func RemoveChecksum(key string, stored []byte) []byte {
-	body, isCompressed, err := parseHeader(stored)
-	switch {
-	case err != nil || len(stored)-len(body) != checkedHeaderSize || !IsIntact(key, stored):
-		return stored
-	case isCompressed:
-		return append([]byte{codecSnappy}, body...)
-	default:
-		return append([]byte{codecRaw}, body...)
-	}
-}

@@ -17,7 +17,6 @@ func TestEveryFlippedBitTruncationAndWrongKeyIsRefused(t *testing.T) {
 		decoded, err := AppendVerified([]byte{}, testKey, stored)
 		require.NoError(t, err)
 		require.Equal(t, value, decoded)
-		require.Equal(t, Encode(value), RemoveChecksum(testKey, stored))
 		require.Equal(t, stored, AddChecksum(testKey, Encode(value)))
 		require.False(t, IsIntact(testKey+"2", stored))
 		for length := 1; length < len(stored); length++ {
@@ -26,7 +25,7 @@ func TestEveryFlippedBitTruncationAndWrongKeyIsRefused(t *testing.T) {
 		for bitIndex := range 8 * len(stored) {
 			altered := bytes.Clone(stored)
 			altered[bitIndex/8] ^= 1 << (bitIndex % 8)
-			_, err := AppendUncompressed(nil, testKey, RemoveChecksum(testKey, altered))
+			_, err := AppendUncompressed(nil, testKey, altered)
 			require.ErrorIs(t, err, ErrAltered, "bit %d", bitIndex)
 		}
 	}
@@ -50,7 +49,7 @@ func FuzzChecksum(f *testing.F) {
 		require.Equal(t, string(data), string(decoded))
 
 		expected, expectedErr := AppendVerified(nil, key, data)
-		actual, err := AppendVerified(nil, key, RemoveChecksum(key, data))
+		actual, err := AppendVerified(nil, key, AddChecksum(key, data))
 		require.Equal(t, expectedErr == nil, err == nil)
 		require.Equal(t, expected, actual)
 	})

@@ -267,6 +267,7 @@ type UsageReply struct {
 
 // Code implements codec.Coder.
 func (m *UsageReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	m.Header.Code(c)
 	codec.CodeInt(c, &m.Window)
 	codec.CodeInt(c, &m.ReadCount)
@@ -277,9 +278,7 @@ func (m *UsageReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.DiskBytes)
 	c.CodeBool(&m.IsNearFull)
 	codec.CodeInt(c, &m.DiscardedRevision)
-	if c.HasVersion(codec.Version3) {
-		codec.CodeInt(c, &m.ApplyDuration)
-	}
+	codec.CodeInt(c, &m.ApplyDuration)
 	if c.HasVersion(codec.Version6) {
 		codec.CodeList(c, &m.Indexes, (*IndexUsage).Code)
 	}

@@ -136,13 +136,12 @@ type WriteReply struct {
 
 // Code implements codec.Coder.
 func (m *WriteReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	m.Header.Code(c)
 	codec.CodeInt(c, &m.Revision)
 	c.CodeBool(&m.Succeeded)
 	m.Previous.Code(c)
-	if c.HasVersion(codec.Version3) {
-		m.Stages.Code(c)
-	}
+	m.Stages.Code(c)
 }
 
 // GetKind implements Message.

@@ -173,6 +173,7 @@ type ChangesRequest struct {
 
 // Code implements codec.Coder.
 func (m *ChangesRequest) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	codec.CodeInt(c, &m.Shard)
 	c.CodeSpan(&m.Span)
 	codec.CodeInt(c, &m.After)
@@ -180,9 +181,7 @@ func (m *ChangesRequest) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Closed)
 	codec.CodeInt(c, &m.CompactRevision)
 	codec.CodeInt(c, &m.MaxBytes)
-	if c.HasVersion(codec.Version3) {
-		c.CodeBool(&m.IsUrgent)
-	}
+	c.CodeBool(&m.IsUrgent)
 	if c.RequireVersion(codec.Version6, m.IsForBackup) {
 		c.CodeBool(&m.IsForBackup)
 	}

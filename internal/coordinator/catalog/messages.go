@@ -208,18 +208,17 @@ type Report struct {
 
 // Code implements codec.Coder.
 func (m *Report) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
 	m.Process.Code(c)
 	c.CodeBool(&m.IsLowOnSpace)
 	c.CodeBool(&m.IsNearFull)
-	if c.HasVersion(codec.Version3) {
-		codec.CodeInt(c, &m.SpareBytes)
-		m.Latencies.Code(c)
-		codec.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
-		c.CodeBool(&m.LacksSequencer)
-		c.CodeBool(&m.IsWithdrawn)
-		codec.CodeList(c, &m.UnreachablePeers, func(id *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, id) })
-		c.CodeString(&m.ForeignKeyPrefix)
-	}
+	codec.CodeInt(c, &m.SpareBytes)
+	m.Latencies.Code(c)
+	codec.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
+	c.CodeBool(&m.LacksSequencer)
+	c.CodeBool(&m.IsWithdrawn)
+	codec.CodeList(c, &m.UnreachablePeers, func(id *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, id) })
+	c.CodeString(&m.ForeignKeyPrefix)
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.StartID)
 		codec.CodeInt(c, &m.CPUPercent)

@@ -160,9 +160,8 @@ type DrainShard struct {
 	Shard domain.ShardID
 }
 
-// ListSteps returns commands of codec.Version3 that together have the same effect on state.
-func (c DrainShard) ListSteps(state *cluster.State) (steps []Command) {
-	for _, rule := range state.Rules {
+func (c DrainShard) apply(t *transaction) error {
+	for _, rule := range slices.Clone(t.Rules) {
 		if !slices.Contains(rule.Shards, c.Shard) {
 			continue
 		}
@@ -170,18 +169,11 @@ func (c DrainShard) ListSteps(state *cluster.State) (steps []Command) {
 		if rule.Shards = slices.DeleteFunc(slices.Clone(rule.Shards), func(id domain.ShardID) bool { return id == c.Shard }); len(rule.Shards) > 0 {
 			step.Rules = append(step.Rules, rule)
 		}
-		steps = append(steps, step)
-	}
-	return append(steps, SetShardDraining{Shard: c.Shard, IsDraining: true})
-}
-
-func (c DrainShard) apply(t *transaction) error {
-	for _, step := range c.ListSteps(&t.State) {
 		if err := step.apply(t); err != nil {
 			return err
 		}
 	}
-	return nil
+	return SetShardDraining{Shard: c.Shard, IsDraining: true}.apply(t)
 }
 
 // RemoveShard deletes a draining shard that owns no span and takes part in no move.

@@ -8,9 +8,8 @@ import (
 
 // query asks a peer for its score. The sequencer always counts.
 type query struct {
-	// Only nodes of format version 3 read the fields.
-	NeedsShards bool
-
+	// No supported release reads the fields.
+	NeedsShards   bool
 	SuspectShards []domain.ShardID
 }
 

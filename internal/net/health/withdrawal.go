@@ -222,7 +222,7 @@ func (w *Withdrawal) isIsolated() bool {
 // sendQueries asks some gateways, and the late ones through the relays too. An answer is compared with the score at the
 // time of its query as well, so it is newer than the failure.
 func (w *Withdrawal) sendQueries() {
-	request, sendTime := &query{NeedsShards: true}, w.loop.GetTime()
+	request, sendTime := &query{}, w.loop.GetTime()
 	queryScore := max(w.minScore, w.currentScore)
 	recordAnswer := func(message wire.Message, _ error) {
 		reply, isAnswer := message.(*answer)

@@ -32,7 +32,6 @@ const (
 // Transfer with an empty Cursor.
 //
 // In format version 5, a request whose To is zero wraps a position query of package raftgroup.
-// That works in format version 3 too, where v0.3.0 refuses it.
 type ChunkRequest struct {
 	raftstore.PeerHeader
 	Transfer uint64
@@ -59,12 +58,12 @@ type ChunkReply struct {
 	IsRefused  bool
 	Batch      []byte
 	NextCursor []byte
-	// Checksum is that of Batch, and Lineage that of the source. Both are zero before format version 4.
+	// Checksum is that of Batch, and Lineage that of the source.
 	Checksum uint32
 	Lineage  raftstore.Lineage
 	// TotalBytes is the estimated size of a snapshot. It is zero except in the reply to a size query.
 	TotalBytes int64
-	// IsDisputed is that of the source. It is false before format version 5.
+	// IsDisputed is that of the source.
 	IsDisputed bool
 }
 

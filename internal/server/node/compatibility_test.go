@@ -155,7 +155,9 @@ func TestDataDirectoriesOfAllReleasesOpen(t *testing.T) {
 
 func checkArchivedData(t *testing.T, c *testCluster) {
 	imported := newVersions(importedKey, importedRevision)
-	imported[0].Value = payload.RemoveChecksum(importedKey, imported[0].Value)
+	value, err := payload.AppendVerified(nil, importedKey, imported[0].Value)
+	require.NoError(t, err)
+	imported[0].Value = payload.Encode(value)
 	require.Equal(t, imported, c.listObjects(importedRevision))
 	var events []domain.Event
 	current := c.requireIngest(ingest.Request{Operation: ingest.Describe}).Revision
