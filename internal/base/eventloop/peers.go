@@ -91,7 +91,10 @@ func (p *Path) GetLatency() time.Duration {
 }
 
 // IsSilent reports whether the connection has failed, or RoundTrip does not explain Silence.
-func (p *Path) IsSilent() bool { return p.isDisconnected || p.Silence > silenceMargin+2*p.RoundTrip }
+func (p *Path) IsSilent() bool { return p.isDisconnected || p.IsOverdue(silenceMargin) }
+
+// IsOverdue reports whether Silence exceeds two round trips by more than margin.
+func (p *Path) IsOverdue(margin time.Duration) bool { return p.Silence > margin+2*p.RoundTrip }
 
 // Peer is one row of the node's table of peers. Calls feed it, and package health probes it and selects relays.
 type Peer struct {
@@ -103,6 +106,14 @@ type Peer struct {
 	IsRelayed bool
 	// IsProbed marks a peer that is pinged after a failure.
 	IsProbed bool
+}
+
+// GetPath returns the path that calls to the peer currently take.
+func (p *Peer) GetPath() *Path {
+	if p.IsRelayed {
+		return &p.Relayed
+	}
+	return &p.Direct
 }
 
 // GetPeer returns the row of node, which stays valid for the life of the loop.
@@ -131,13 +142,7 @@ func (l *Loop) AdvancePeers(interval time.Duration) {
 }
 
 // GetPath returns the path that calls to node currently take.
-func (l *Loop) GetPath(node domain.NodeID) *Path {
-	peer := l.GetPeer(node)
-	if peer.IsRelayed {
-		return &peer.Relayed
-	}
-	return &peer.Direct
-}
+func (l *Loop) GetPath(node domain.NodeID) *Path { return l.GetPeer(node).GetPath() }
 
 // SetRelayed selects the path to node. Calls on an abandoned direct path end at once, so that their retries take the relay.
 func (l *Loop) SetRelayed(node domain.NodeID, isRelayed bool) {

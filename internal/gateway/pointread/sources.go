@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
@@ -58,20 +59,10 @@ func (s *shardSources) getOtherNode(excluded domain.NodeID) domain.NodeID {
 	return s.first
 }
 
-// The reasons to avoid a replica, by rising weight. Their sum orders the replicas, and then their latency.
-const (
-	// A follower learns of a write later, and a write after a read needs the value in the leader's cache.
-	penaltyFollower = 1 << iota
-	// A zone has few of the nodes, so a batch within it needs few packets.
-	penaltyOtherZone
-	penaltyCold
-	penaltySlow
-	penaltyRefusal
-)
-
+// candidate is a replica. Its rank orders it among the others, and then its latency.
 type candidate struct {
 	node    domain.NodeID
-	penalty int
+	rank    health.Rank
 	latency time.Duration
 }
 
@@ -164,26 +155,27 @@ func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources
 	isRandom := s.loop.Random.Float64() < s.loop.Tuning.PointReads.RandomSourceShare
 	for index := range s.candidates {
 		ranked := &s.candidates[index]
+		ranked.rank = health.RankNode(s.loop, state, ranked.node)
 		if ranked.node != leader {
-			ranked.penalty += penaltyFollower
+			ranked.rank |= health.RankFollower
 		}
 		if getZone(state, ranked.node) != zone {
-			ranked.penalty += penaltyOtherZone
+			ranked.rank |= health.RankOtherZone
 		}
 		if s.getNode(ranked.node).isCold {
-			ranked.penalty += penaltyCold
+			ranked.rank |= health.RankCold
 		}
-		if ranked.latency > s.getSlowLatency(s.candidates[0].latency) || state.IsSlowNode(ranked.node) || s.loop.GetPeer(ranked.node).IsRelayed {
-			ranked.penalty += penaltySlow
+		if ranked.latency > s.getSlowLatency(s.candidates[0].latency) {
+			ranked.rank |= health.RankSlow
 		}
 		if now < sources.avoidedUntil[ranked.node] {
-			ranked.penalty += penaltyRefusal
+			ranked.rank |= health.RankRefusal
 		}
 		if isRandom {
-			ranked.penalty = s.loop.Random.Int()
+			ranked.rank = health.Rank(s.loop.Random.Int())
 		}
 	}
-	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
+	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 }
 
 func getZone(state *cluster.State, id domain.NodeID) string {

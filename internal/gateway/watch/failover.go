@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
@@ -25,21 +26,15 @@ func (h *Hub) handleDisconnect(node domain.NodeID) {
 }
 
 func (h *Hub) isUnresponsive(node domain.NodeID) bool {
-	path := h.loop.GetPath(node)
-	return path.Silence > failoverSilence+2*path.RoundTrip
+	return h.loop.GetPath(node).IsOverdue(failoverSilence)
 }
 
 // getShardRoundTrip returns the round trip to the nearest replica of shard that answers, or zero.
 func (h *Hub) getShardRoundTrip(shard domain.ShardID) time.Duration {
-	nearest := time.Duration(-1)
 	if group := h.state.FindShard(shard); group != nil {
-		for _, replica := range group.Replicas {
-			if path := h.loop.GetPath(replica.ID.GetNode()); !path.IsSilent() && (nearest < 0 || path.RoundTrip < nearest) {
-				nearest = path.RoundTrip
-			}
-		}
+		return health.GetNearestRoundTrip(h.loop, group)
 	}
-	return max(nearest, 0)
+	return 0
 }
 
 // monitorNodes checks the nodes of all feeds until the next call. A gateway without feeds has no timer for that.

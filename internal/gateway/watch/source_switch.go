@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // sourceSwitchInterval is the shortest time between two switches of a feed to one leader. returnDelay applies after that
@@ -37,7 +38,7 @@ func (f *feed) checkSourceSwitch(now time.Duration, isActive bool) {
 		if node != 0 && !h.state.IsSlowNode(node) {
 			f.startSourceSwitch(node, false)
 		}
-	case isActive && f.leader != 0 && f.leader != f.node && !h.state.IsSlowNode(f.leader) && !h.loop.GetPeer(f.leader).IsRelayed && now >= f.nextSourceSwitchTime:
+	case isActive && f.leader != 0 && f.leader != f.node && health.RankNode(h.loop, h.state, f.leader) < health.RankSlow && now >= f.nextSourceSwitchTime:
 		f.nextSourceSwitchTime = now + sourceSwitchInterval
 		f.startSourceSwitch(f.leader, true)
 	}

@@ -65,12 +65,27 @@ func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency 
 
 // GetQuorumRoundTrip returns the round trip within which a majority of shard's voters answers, or all that answer at all.
 func GetQuorumRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Duration {
-	voters, roundTrips := shard.ListVoters(), []time.Duration{0}
-	for _, voter := range voters {
-		if path := loop.GetPath(voter.GetNode()); !path.IsSilent() {
+	voters := listVoterNodes(*shard)
+	return findRoundTrip(loop, voters, len(voters)/2+1)
+}
+
+// GetNearestRoundTrip returns the round trip to the nearest replica of shard that answers, or zero.
+func GetNearestRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Duration {
+	nodes := make([]domain.NodeID, 0, 8)
+	for _, replica := range shard.Replicas {
+		nodes = append(nodes, replica.ID.GetNode())
+	}
+	return findRoundTrip(loop, nodes, 1)
+}
+
+// findRoundTrip returns the round trip within which answerCount of nodes answer, or all that answer at all.
+func findRoundTrip(loop *eventloop.Loop, nodes []domain.NodeID, answerCount int) time.Duration {
+	roundTrips := make([]time.Duration, 1, 8)
+	for _, node := range nodes {
+		if path := loop.GetPath(node); !path.IsSilent() {
 			roundTrips = append(roundTrips, path.RoundTrip)
 		}
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[min(len(voters)/2+1, len(roundTrips)-1)]
+	return roundTrips[min(answerCount, len(roundTrips)-1)]
 }

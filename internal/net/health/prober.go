@@ -7,6 +7,10 @@
 //	Withdrawal  compares that with other gateways, and decides whether this one keeps its clients
 //	Meter       measures the node's CPU, disk and network for its report
 //	Detector    compares those reports, for the controller's decision of where each leader belongs
+//	RankNode    orders the replicas of a shard, for point reads, scans and feeds
+//
+// The table advances in ticks of 100 ms. Point reads and allocations hedge within milliseconds, and their replies
+// include a replica's or a member's queue, so packages pointread and sequencer also time their own requests.
 //
 // No result of this package affects safety. Everything in it belongs to the node's event loop.
 package health

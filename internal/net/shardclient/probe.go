@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 func (s *shardState) probeSilentLeader() time.Duration {
 	loop := s.client.loop
 	path := loop.GetPath(s.leader)
-	isLate, isDistant := s.leader == 0 || s.getSilence() >= electionDelay+2*path.RoundTrip, path.GetLatency() >= latencyStep
+	isLate, isDistant := s.leader == 0 || s.getSilence() >= electionDelay+2*path.RoundTrip, path.GetLatency() >= health.LatencyStep
 	isSuspect := s.latency > 0 && s.latency < silenceTimeout && s.getSilence() >= silenceTimeout
 	isStalled := isSuspect && s.client.claimEarlySearch(s.leader, path)
 	if !isLate && !isDistant && !isStalled {
@@ -52,7 +53,7 @@ func (s *shardState) probeSilentLeader() time.Duration {
 // If several nodes do, the cause is probably the client's own link, to which probes must not add.
 func (c *Client) claimEarlySearch(node domain.NodeID, path *eventloop.Path) bool {
 	// Path.Silence advances in ticks.
-	if path.Silence <= steadyElectionDelay-eventloop.PeerTickInterval+2*path.RoundTrip {
+	if !path.IsOverdue(steadyElectionDelay - eventloop.PeerTickInterval) {
 		return false
 	}
 	if now := c.loop.GetTime(); now >= c.stalledNodeExpiry {

@@ -12,14 +12,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // One in slowNodeOdds subscriptions and retries treats a slow or relayed node like any other, because it may be
 // the only replica that accepts them.
 const slowNodeOdds = 4
-
-// latencyStep is the resolution at which the latencies of replicas are compared.
-const latencyStep = 750 * time.Millisecond
 
 // Suspect makes the client avoid node, where it has a choice, unless the node answers a ping.
 func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPath(node).ExpectReply() }
@@ -46,20 +44,16 @@ func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided
 	}) {
 		avoided = nil
 	}
-	lowestPenalty, lowestLoad, first := 0, 0, s.rotation+1
+	lowestRank, lowestLoad, first := health.Rank(0), 0, s.rotation+1
 	for position := first; position < first+len(shard.Replicas); position++ {
 		node := shard.Replicas[position%len(shard.Replicas)].ID.GetNode()
 		if slices.Contains(avoided, node) {
 			continue
 		}
-		peer, path := c.loop.GetPeer(node), c.loop.GetPath(node)
-		penalty := 4 * int(path.GetLatency()/latencyStep)
-		if path.IsSilent() {
-			penalty += 3
-		} else if peer.Direct.IsSilent() {
-			penalty += 2
-		} else if (peer.IsRelayed || c.view.GetState().IsSlowNode(node)) && (isFirstAttempt || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
-			penalty += 2
+		rank := health.RankNode(c.loop, c.view.GetState(), node)
+		isMerelySlow := rank&(health.RankSlow|health.RankSilent) == health.RankSlow && !c.loop.GetPeer(node).Direct.IsSilent()
+		if isMerelySlow && !isFirstAttempt && c.loop.Random.IntN(slowNodeOdds) == 0 {
+			rank &^= health.RankSlow
 		}
 		load := 0
 		if isFirstAttempt && affinity != 0 {
@@ -69,8 +63,8 @@ func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided
 				load++
 			}
 		}
-		if selected == 0 || cmp.Or(penalty-lowestPenalty, load-lowestLoad) < 0 {
-			selected, lowestPenalty, lowestLoad, s.rotation = node, penalty, load, position
+		if selected == 0 || cmp.Or(cmp.Compare(rank, lowestRank), load-lowestLoad) < 0 {
+			selected, lowestRank, lowestLoad, s.rotation = node, rank, load, position
 		}
 	}
 	return selected
