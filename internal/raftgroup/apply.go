@@ -175,9 +175,7 @@ func (g *Group) RunBetweenEntries(task *eventloop.Task, d *raftstore.Database, w
 		}
 		g.applier.startApply(nil)
 	}()
-	for g.applier.isApplying && !d.IsRetired() {
-		task.Sleep(time.Millisecond)
-	}
+	task.WaitUntil(time.Millisecond, func() bool { return !g.applier.isApplying || d.IsRetired() })
 	return g.store.AwaitDatabase(task, d, work)
 }
 

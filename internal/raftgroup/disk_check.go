@@ -47,9 +47,7 @@ func (h *Host) replayCatalog(task *eventloop.Task) {
 		return
 	}
 	group.startReplay()
-	for group.GetUnappliedCount() > 0 && !group.IsStopped() && !h.isStopping() {
-		task.Sleep(time.Millisecond)
-	}
+	task.WaitUntil(time.Millisecond, func() bool { return group.GetUnappliedCount() == 0 || group.IsStopped() || h.isStopping() })
 }
 
 // witnessHost implements witness.Host and witness.Log.

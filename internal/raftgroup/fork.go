@@ -127,9 +127,7 @@ func (f *forkDetector) hasOtherData(index, term uint64, checksum uint32) bool {
 
 // checkStagedHistory reports whether the staged snapshot may replace the replica's state.
 func (f *forkDetector) checkStagedHistory(task *eventloop.Task, staged *raftstore.Database) bool {
-	for f.core.applied.Index < f.core.hardState.GetCommit() {
-		task.Sleep(time.Millisecond)
-	}
+	task.WaitUntil(time.Millisecond, func() bool { return f.core.applied.Index >= f.core.hardState.GetCommit() })
 	point, isRead := f.readHistoryPoint(task)
 	isForked := false
 	isRead = isRead && f.store.AwaitDatabase(task, staged, func() (err error) {
@@ -179,9 +177,9 @@ type forkedReplica struct {
 
 // closeIfForked stops a forked replica, applies its whole log and closes its database. It returns nil for any other replica.
 func (g *Group) closeIfForked(task *eventloop.Task) *forkedReplica {
-	for g.forkDetector.isForked && !g.isStopped && (g.applier.isApplying || g.appender.unwrittenCount > 0) {
-		task.Sleep(time.Millisecond)
-	}
+	task.WaitUntil(time.Millisecond, func() bool {
+		return !g.forkDetector.isForked || g.isStopped || !g.applier.isApplying && g.appender.unwrittenCount == 0
+	})
 	if !g.forkDetector.isForked || g.isStopped {
 		return nil
 	}

@@ -121,7 +121,5 @@ func (h *Host) stopDisk(task *eventloop.Task) {
 	for _, record := range h.store.ListReplicas() {
 		h.groups.stopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskFailure == nil})
 	}
-	for h.store.HasRetiringDatabases() || !h.store.SuspendIfIdle() {
-		task.Sleep(time.Millisecond)
-	}
+	task.WaitUntil(time.Millisecond, func() bool { return !h.store.HasRetiringDatabases() && h.store.SuspendIfIdle() })
 }

@@ -36,3 +36,17 @@ func (r *Retry) RecordRefusal() time.Duration {
 	r.failureCount++
 	return min(minRetryDelay<<min((r.failureCount-1)/2, 16), maxRetryDelay)
 }
+
+// RunWithRetry calls tryOnce until that returns true, with the delays of Retry in between.
+func (t *Task) RunWithRetry(tryOnce func() (isFinished bool)) {
+	for retry := (Retry{}); !tryOnce(); {
+		t.Sleep(retry.RecordRefusal())
+	}
+}
+
+// WaitUntil calls isFinished, at once and then every interval, until that returns true.
+func (t *Task) WaitUntil(interval time.Duration, isFinished func() bool) {
+	for !isFinished() {
+		t.Sleep(interval)
+	}
+}

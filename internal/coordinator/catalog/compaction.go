@@ -110,12 +110,13 @@ func (c *Client) waitForViews(task *eventloop.Task, nodes []domain.NodeID, requi
 }
 
 // waitForVersion polls node until it has version. It returns false once a call fails.
-func (c *Client) waitForVersion(task *eventloop.Task, node domain.NodeID, version uint64, timeout time.Duration) bool {
+func (c *Client) waitForVersion(task *eventloop.Task, node domain.NodeID, version uint64, timeout time.Duration) (hasReply bool) {
 	request := &pollRequest{position: position{ClusterID: c.clusterID, Version: version - 1}, IsImmediate: true}
-	for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
+	task.RunWithRetry(func() bool {
 		message, _ := task.Call(node, request, timeout)
-		if reply, isReply := message.(*pollReply); !isReply || reply.Delta.Version >= version {
-			return isReply
-		}
-	}
+		reply, isReply := message.(*pollReply)
+		hasReply = isReply
+		return !isReply || reply.Delta.Version >= version
+	})
+	return hasReply
 }

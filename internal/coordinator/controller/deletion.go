@@ -76,9 +76,7 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 			c.waitForOtherShards(task, key.id)
 			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}
 		}
-		for !c.tryCommand(task, command) {
-			task.Sleep(retryInterval)
-		}
+		c.commitCommand(task, command)
 	})
 }
 
@@ -90,16 +88,15 @@ func (c *deletionController) finishDeletion(task *eventloop.Task, deletion *clus
 	}
 	key, timeout, keyCount := deletionStepKey{deletion.ID, shard}, deletionProgressTimeout+progressRoundTripCount*deletion.RoundTrip, int64(0)
 	c.progressDeadlines[key] = c.loop.GetTime() + timeout
-	for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
-		switch reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply); {
-		case ok && reply.IsFinished:
-			c.progressDeadlines[key] = noProgressDeadline
-			c.shardFinished.Broadcast()
-			return
-		case ok && reply.KeyCount != keyCount:
+	task.RunWithRetry(func() bool {
+		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply)
+		if ok && reply.KeyCount != keyCount {
 			keyCount, c.progressDeadlines[key] = reply.KeyCount, c.loop.GetTime()+timeout
 		}
-	}
+		return ok && reply.IsFinished
+	})
+	c.progressDeadlines[key] = noProgressDeadline
+	c.shardFinished.Broadcast()
 }
 
 // waitForOtherShards returns once all shards of a committed deletion have finished, or one has stalled or has no running step.

@@ -126,9 +126,7 @@ func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
 		decision.Phase = cluster.MoveAborted
 		c.failedMoveCount++
 	}
-	for !c.tryCommand(task, decision) {
-		task.Sleep(retryInterval)
-	}
+	c.commitCommand(task, decision)
 }
 
 // moveFailure is the reason to abort a move, attributed to one of its shards.
@@ -307,17 +305,12 @@ func (c *moveController) finishMove(task *eventloop.Task, move cluster.Move, sha
 		}
 	}
 	startTime := c.loop.GetTime()
-	for {
+	task.WaitUntil(retryInterval, func() bool {
 		_, failure := c.callMoveStep(task, move, shard, step, 0, unreachableTimeout)
-		if failure == nil {
-			break
-		}
-		task.Sleep(retryInterval)
-	}
+		return failure == nil
+	})
 	if step == wire.StepActivate {
 		c.logActivation(move, startTime)
 	}
-	for !c.tryCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard}) {
-		task.Sleep(retryInterval)
-	}
+	c.commitCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard})
 }

@@ -47,6 +47,11 @@ func (t *term) tryCommand(task *eventloop.Task, command catalog.Command) bool {
 	return err == nil
 }
 
+// commitCommand repeats command until it has been executed.
+func (t *term) commitCommand(task *eventloop.Task, command catalog.Command) {
+	task.WaitUntil(retryInterval, func() bool { return t.tryCommand(task, command) })
+}
+
 // isApplicable reports whether state meets the preconditions of command.
 func isApplicable(state *cluster.State, command catalog.Command) bool {
 	_, _, err := catalog.ApplyCommand(state, command)
