@@ -2,6 +2,7 @@ package health
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 func TestRankOrdersHealthyRelayedSilentDistantAndRefusingNodes(t *testing.T) {
-	loop := eventloop.New(10, nil, nil, slog.Default())
+	loop := eventloop.New(10, nil, rand.New(rand.NewPCG(1, 0)), slog.Default())
 	loop.GetPeer(2).IsRelayed = true
 	loop.GetPath(3).Silence = 400 * time.Millisecond
 	loop.GetPath(4).RoundTrip = LatencyStep
