@@ -62,7 +62,7 @@ func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 }
 
 func TestRaftPackagesImportOnlyLowerLayers(t *testing.T) {
-	layers := []string{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup"}
+	layers := []string{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup/membership", "raftgroup/rollback", "raftgroup", "raftgroup/rafthost"}
 	for index, layer := range layers {
 		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./"+layer).Output()
 		require.NoError(t, err)

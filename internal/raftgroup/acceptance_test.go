@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ import (
 )
 
 func (n *testNode) getAcceptanceID() string {
-	if wait := n.host.witness.GetWait(); wait != nil {
+	if wait := n.host.GetWitness().GetWait(); wait != nil {
 		return wait.AcceptanceID
 	}
 	return ""
@@ -66,13 +66,13 @@ func TestRetainedFlagDoesNotLiftALaterVoteGuard(t *testing.T) {
 	c.acceptDisk(node)
 	id := node.getGroup().ID
 	c.isolateNode(node)
-	node.Run(func() { node.host.suspicion.suspectReplica(id) })
+	node.Run(func() { node.getRollbackState().SuspectReplica(id) })
 	c.RunFor(time.Second)
 	node.Crash()
 	c.Filter = nil
 	c.restartNodes(node)
 	c.RunFor(time.Second)
-	require.Contains(t, node.host.suspicion.guards, id)
+	require.NotNil(t, node.getRollbackState().FindGuard(id))
 }
 
 // A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
@@ -124,7 +124,7 @@ func TestRepeatedCrashesBeforeTheBootRecordAreNoMachineRestart(t *testing.T) {
 	c.nodes[2].Crash()
 	for range 3 {
 		c.restartNodes(node)
-		record.limit, record.isDropped = node.host.witness.GetOwnLSN().Start, false
+		record.limit, record.isDropped = node.host.GetWitness().GetOwnLSN().Start, false
 		c.waitUntil("the log is ahead of the boot record", func() bool { return record.isDropped })
 		node.Crash()
 		record.limit = 0

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"bytes"
@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 func TestFollowersAcknowledgeNoAlteredEntry(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.AlterMessage = func(_ wire.Message, data []byte) {
 		copy(data, bytes.ReplaceAll(data, []byte("original"), []byte("modified")))

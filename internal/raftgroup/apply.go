@@ -154,7 +154,7 @@ func (g *Group) finishEntry(outcome raftstore.AppliedEntry) {
 		g.raft.ApplyConfChange(outcome.Change)
 		// Without a durable commit index, a restart could return to a configuration whose
 		// removed member no longer exists. A replay during the disk check has one already.
-		if g.set.owner.isDiskVerified() {
+		if g.set.owner.IsDiskVerified() {
 			g.store.AddUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
 		}
 		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
@@ -179,8 +179,8 @@ func (g *Group) RunBetweenEntries(task *eventloop.Task, d *raftstore.Database, w
 	return g.store.AwaitDatabase(task, d, work)
 }
 
-// getApplyAge returns how long the current batch of entries has taken, or zero.
-func (g *Group) getApplyAge() time.Duration {
+// GetApplyAge returns how long the current batch of entries has taken, or zero.
+func (g *Group) GetApplyAge() time.Duration {
 	if !g.applier.isApplying {
 		return 0
 	}

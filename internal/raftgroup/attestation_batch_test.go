@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -24,7 +24,7 @@ func (w *commitWaiter) ReleaseAttested() {
 }
 
 func requestCommitMark(node *testNode, mark witness.DurableLSN) *commitWaiter {
-	w := &commitWaiter{markWaiter{attester: node.host.witness.Attester, mark: mark}}
+	w := &commitWaiter{markWaiter{attester: node.host.GetWitness().Attester, mark: mark}}
 	node.Run(w.ReleaseAttested)
 	return w
 }
@@ -35,7 +35,7 @@ func startRelayedCluster(t *testing.T) (c *testCluster, witnesses []*testNode) {
 	c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	for _, node := range c.nodes {
-		node.host.options.GetRelay = func() domain.NodeID { return witnesses[0].id }
+		node.getRelay = func() domain.NodeID { return witnesses[0].id }
 	}
 	return c, witnesses
 }
@@ -56,7 +56,7 @@ func TestRelayCombinesTheMarksOfSeveralNodes(t *testing.T) {
 	c.RunFor(20 * time.Millisecond)
 	for _, w := range waiters {
 		require.True(t, w.isDone)
-		require.EqualValues(t, 7, witnesses[1].host.witness.GetSequences()[w.mark.Disk])
+		require.EqualValues(t, 7, witnesses[1].host.GetWitness().GetSequences()[w.mark.Disk])
 	}
 	require.Zero(t, counts["*witness.query"])
 	require.InDelta(t, 2, counts["*witness.batchQuery"], 1)

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
@@ -26,7 +27,7 @@ func crashNodes(nodes ...*testNode) {
 
 func (c *testCluster) requireNoCommit(leader *testNode, index uint64) {
 	c.t.Helper()
-	require.False(c.t, c.RunUntil(testTimeout, func() bool { return leader.getGroup().hardState.GetCommit() >= index }), "entry %d is committed", index)
+	require.False(c.t, c.RunUntil(testTimeout, func() bool { return leader.getGroup().GetHardState().GetCommit() >= index }), "entry %d is committed", index)
 }
 
 func TestDiskThatLosesAnEntryRightAfterItsCommitIsRefused(t *testing.T) {
@@ -112,7 +113,7 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 
 // markWaiter requests the attestation of one mark, as a gate does.
 type markWaiter struct {
-	attester attester
+	attester *witness.Attester
 	mark     witness.DurableLSN
 	isDone   bool
 }
@@ -128,10 +129,10 @@ func (w *markWaiter) ReleaseAttested() {
 func TestMarkOfAFormerIncarnationDelaysNoOtherAttestation(t *testing.T) {
 	c, _ := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
-	former := &markWaiter{attester: leader.host.witness.Attester, mark: *followers[0].host.witness.GetOwnLSN()}
+	former := &markWaiter{attester: leader.host.GetWitness().Attester, mark: *followers[0].host.GetWitness().GetOwnLSN()}
 	c.restartNodes(followers[0])
 	c.RunFor(3 * time.Second)
-	current := &markWaiter{attester: former.attester, mark: *followers[0].host.witness.GetOwnLSN()}
+	current := &markWaiter{attester: former.attester, mark: *followers[0].host.GetWitness().GetOwnLSN()}
 	leader.Run(func() {
 		current.ReleaseAttested()
 		former.ReleaseAttested()
@@ -174,7 +175,7 @@ func TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk(t *testing.T) {
 		"process restart": {}, "machine restart": {isRebooted: true}, "snapshot": {isRolledBack: true}, "snapshot and machine restart": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
+			c := startCluster(t, 3, rafthost.Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 			c.waitForLeader(c.nodes)
 			holder, restarted, stale, record := c.nodes[0], c.nodes[1], c.nodes[2], &world.BootRecord{}
 			restarted.bootRecord, stale.bootRecord = record, &world.BootRecord{}
@@ -218,11 +219,11 @@ func TestRolledBackDiskIsRefusedAfterItHasPassedTheMark(t *testing.T) {
 	followers[1].Crash()
 	c.commitEntry(leader, []byte("acknowledged"))
 	leader.Crash()
-	lastSequence := victim.host.witness.GetOwnLSN().Sequence
+	lastSequence := victim.host.GetWitness().GetOwnLSN().Sequence
 
 	c.isolateNode(victim)
 	c.options.GetWitnesses = func() witness.Members { return witness.Members{} }
-	for victim.disk = disk; victim.host.witness.GetOwnLSN().Start <= lastSequence; c.RunFor(2 * witness.GracePeriod) {
+	for victim.disk = disk; victim.host.GetWitness().GetOwnLSN().Start <= lastSequence; c.RunFor(2 * witness.GracePeriod) {
 		c.restartNodes(victim)
 	}
 	c.Filter, c.options.GetWitnesses = nil, getWitnesses
@@ -232,7 +233,7 @@ func TestRolledBackDiskIsRefusedAfterItHasPassedTheMark(t *testing.T) {
 
 // Of five coordinators, the removed one, the absent one and the wiped one were a majority.
 func TestWipedWitnessOfFourNeedsThreeSources(t *testing.T) {
-	c := startCluster(t, 4, Options{GetWitnesses: func() witness.Members {
+	c := startCluster(t, 4, rafthost.Options{GetWitnesses: func() witness.Members {
 		return witness.Members{Coordinators: []domain.NodeID{1, 2, 3, 4}, LeavingCoordinators: []domain.NodeID{5}}
 	}})
 	c.RunFor(3 * time.Second)
@@ -240,9 +241,9 @@ func TestWipedWitnessOfFourNeedsThreeSources(t *testing.T) {
 	absent.Crash()
 	require.NoError(t, c.restartNode(wiped, vfs.NewCrashableMem()))
 	c.RunFor(testTimeout)
-	require.True(t, wiped.host.suspicion.LacksMarks)
+	require.True(t, wiped.getRollbackState().LacksMarks)
 	c.restartNodes(absent)
-	c.waitUntil("the witness has the marks", func() bool { return !wiped.host.suspicion.LacksMarks })
+	c.waitUntil("the witness has the marks", func() bool { return !wiped.getRollbackState().LacksMarks })
 }
 
 // The running nodes have the bytes that they would have if the write had never been made.

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -13,13 +13,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 func TestStateThatNeverCreatedAShardDeletesNoReplica(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100}) })
 	c.RunFor(time.Second)
@@ -29,7 +30,7 @@ func TestStateThatNeverCreatedAShardDeletesNoReplica(t *testing.T) {
 // restoreSnapshotFromBeforeGrowth starts the only coordinator, isolated, on a snapshot from before node 2 became its witness.
 func restoreSnapshotFromBeforeGrowth(t *testing.T, unlistedNodes ...domain.NodeID) (*testCluster, *testNode) {
 	witnesses := witness.Members{Coordinators: []domain.NodeID{1}}
-	c := startCluster(t, 0, Options{GetWitnesses: func() witness.Members { return witnesses }})
+	c := startCluster(t, 0, rafthost.Options{GetWitnesses: func() witness.Members { return witnesses }})
 	node, id := &testNode{id: 1}, domain.NewReplicaID(1, 1)
 	require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
 	node.Run(func() { node.host.Bootstrap(domain.CatalogShard, id, []domain.ReplicaID{id}, nil) })
@@ -60,7 +61,7 @@ func TestSnapshotFromBeforeGrowthAwaitsAConfiguredNode(t *testing.T) {
 func TestCoordinatorThatForkedTheCatalogHaltsAfterItsQuarantine(t *testing.T) {
 	c, node := restoreSnapshotFromBeforeGrowth(t)
 	c.Filter = nil
-	node.Run(func() { node.Loop.NotifyOverPath(2, &witness.Report{LSN: *node.host.witness.GetOwnLSN()}) })
+	node.Run(func() { node.Loop.NotifyOverPath(2, &witness.Report{LSN: *node.host.GetWitness().GetOwnLSN()}) })
 	c.waitUntil("the disk is replaced", node.hasQuarantine)
 	require.ErrorContains(t, node.HaltError, "only coordinator")
 }
@@ -82,24 +83,24 @@ func (m spanMachine) HasStoredSpans() bool { return m.hasSpans }
 
 func TestReplicaOfARemovedShardIsKeptUnlessItIsDrained(t *testing.T) {
 	for _, hasSpans := range []bool{false, true} {
-		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
+		c := startCluster(t, 1, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
 			return spanMachine{hasSpans: hasSpans}, nil
 		}})
 		node, _ := c.waitForLeader(c.nodes)
 		c.commitEntry(node, []byte("acknowledged"))
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
-		names, err := node.host.store.Files.ListNames(testDirectory, "removed-shard-")
+		c.waitUntil("the replica is deleted", func() bool { return len(node.getStore().ListReplicas()) == 0 })
+		names, err := node.getStore().Files.ListNames(testDirectory, "removed-shard-")
 		require.NoError(t, err)
 		require.Equal(t, hasSpans, len(names) == 1)
 	}
 }
 
 func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("acknowledged"))
-	directory := node.host.store.Files.GetStorePath(node.getGroup().GetDatabase().Record.GetDirectoryName())
+	directory := node.getStore().Files.GetStorePath(node.getGroup().GetDatabase().Record.GetDirectoryName())
 	node.Crash()
 	disk := node.copyDisk()
 	names, err := disk.List(directory)
@@ -111,7 +112,7 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	}
 	require.NoError(t, c.restartNode(node, disk))
 	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-	c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
+	c.waitUntil("the replica is deleted", func() bool { return len(node.getStore().ListReplicas()) == 0 })
 	entries, err := disk.Stat(disk.PathJoin(testDirectory, fmt.Sprintf(undrainedNameFormat, testShard, uint64(c.founders[0])), forkLogName))
 	require.NoError(t, err)
 	require.NotZero(t, entries.Size())
@@ -133,7 +134,7 @@ type shardRemoval struct{ isPeerDrained, hasMissedTerm, isRestarted bool }
 // checkLaggingReplicaIsDeleted removes the shard of a replica that has missed the entry that passed the keys on.
 func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	hasSpans := true
-	c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
+	c := startCluster(t, 3, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
 		return spanMachine{hasSpans: hasSpans}, nil
 	}})
 	leader, followers := c.waitForLeader(c.nodes)
@@ -147,7 +148,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	c.commitEntry(leader, []byte("release"))
 	for _, node := range append([]*testNode{lagging}, peers...) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.getStore().ListReplicas()) == 0 })
 		hasSpans = !removal.isPeerDrained
 	}
 	if removal.isRestarted {
@@ -156,7 +157,7 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 	}
 	c.Filter = nil
 	c.RunFor(testTimeout)
-	names, err := lagging.host.store.Files.ListNames(testDirectory, undrainedPrefix)
+	names, err := lagging.getStore().Files.ListNames(testDirectory, undrainedPrefix)
 	require.NoError(t, err)
 	if len(names) > 0 {
 		return fmt.Errorf("node %d has kept %v", lagging.id, names)

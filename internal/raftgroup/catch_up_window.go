@@ -19,7 +19,7 @@ const (
 	// After catchUpTimeout, a message counts as lost. Raft's own limit for each group still applies to it.
 	catchUpTimeout = 2 * time.Second
 	// A leader asks again after each heartbeat, and loses its position after catchUpWaitTimeout without that.
-	catchUpWaitTimeout = 3 * tickInterval
+	catchUpWaitTimeout = 3 * TickInterval
 )
 
 // catchUpWindow bounds the stored entries that all leaders of this node have in flight to one other node.
@@ -98,7 +98,7 @@ func (c *catchUpWindows) admitBytes(node domain.NodeID, shard domain.ShardID) in
 	window, limits, now := c.getWindow(node), &c.loop.Tuning.Replication, c.loop.GetTime()
 	if !window.admitMessage(shard, limits.CatchUpBytes, now) {
 		return 0
-	} else if now-c.commitTime > tickInterval {
+	} else if now-c.commitTime > TickInterval {
 		return maxAppendBytes
 	}
 	minBytes, inFlightBytes, currentBytes := minAppendBytes, 0, 0

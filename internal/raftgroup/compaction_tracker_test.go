@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"cmp"
@@ -49,7 +49,7 @@ func (n *testNode) finishBackgroundWork() {
 	if n.host == nil {
 		return
 	}
-	n.host.store.GetWriteBuffers().WaitForFlushes()
+	n.getStore().GetWriteBuffers().WaitForFlushes()
 	if !n.compactions.hasFlushed.Swap(false) || n.compactions.threshold == 0 || n.IsDown() || n.getGroup() == nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -12,7 +12,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -27,7 +29,7 @@ func (n *testNode) alterState(t *testing.T, value string) {
 }
 
 func TestEqualReplicasMatchDuringWrites(t *testing.T) {
-	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, leader, _ := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	for range 1000 {
 		c.proposeEntry(leader, []byte("first"))
 		c.proposeEntry(leader, []byte("second"))
@@ -42,7 +44,7 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 }
 
 func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
-	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, _ := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	c.proposeEntry(leader, []byte("entry"))
 	c.waitUntil("the apply starts", func() bool { return leader.getGroup().IsApplying() })
 	leader.Run(leader.getGroup().RequestComparison)
@@ -52,7 +54,7 @@ func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
 func TestDivergedMinorityIsRebuilt(t *testing.T) {
 	for index, name := range []string{"leader", "follower"} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+			c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 			victim := []*testNode{leader, followers[0]}[index]
 			victim.alterState(t, "wrong")
 			c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
@@ -63,7 +65,7 @@ func TestDivergedMinorityIsRebuilt(t *testing.T) {
 }
 
 func TestNodesThatAreLowOnSpaceAreCompared(t *testing.T) {
-	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, _, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	for _, node := range c.nodes {
 		node.setFreeBytes(1800 << 10)
 		c.waitUntil("the node is near full", node.host.IsNearFull)
@@ -73,15 +75,15 @@ func TestNodesThatAreLowOnSpaceAreCompared(t *testing.T) {
 }
 
 func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
-	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, _ := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	c.commitRandomBytes(leader, 1<<20)
 	leader.setFreeBytes(2500 << 10)
 	c.waitUntil("the node is low on space", leader.host.IsLowOnSpace)
-	leader.host.groups.getScrubber().ReadBudget.Refill(leader.Loop.GetTime(), integrity.ScrubBytesPerSecond)
-	leader.host.groups.getScrubber().ReadBudget.Take(2 * integrity.ScrubBytesPerSecond) // The second step waits.
+	leader.host.GetGroupSet().GetScrubber().ReadBudget.Refill(leader.Loop.GetTime(), integrity.ScrubBytesPerSecond)
+	leader.host.GetGroupSet().GetScrubber().ReadBudget.Take(2 * integrity.ScrubBytesPerSecond) // The second step waits.
 	leader.Run(leader.getGroup().RequestComparison)
 	c.RunFor(time.Second)
-	comparison := leader.getGroup().comparer
+	comparison := leader.getGroup().GetComparer()
 	require.True(t, comparison.IsComparing())
 	leader.setFreeBytes(1500 << 10)
 	c.waitUntil("the comparison has ended", func() bool { return !comparison.IsComparing() })
@@ -89,7 +91,7 @@ func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
 }
 
 func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
-	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, _, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	victim := followers[0]
 	victim.alterState(t, "wrong")
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
@@ -108,7 +110,7 @@ func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
 }
 
 func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	victim := followers[0]
 	c.isolateNode(followers[1])
 	victim.alterState(t, "wrong")
@@ -123,7 +125,7 @@ func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 }
 
 func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	victim, names := followers[0], []string{raftstore.DivergedPrefix + "1", raftstore.DivergedPrefix + "1-2"}
 	for _, name := range names {
 		diverged := victim.getGroup().GetDatabase()
@@ -135,7 +137,7 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	for _, name := range names {
 		options := mvcc.NewPebbleOptions(nil)
 		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
-		db, err := pebble.Open(victim.host.store.Files.GetStorePath(name), options)
+		db, err := pebble.Open(victim.getStore().Files.GetStorePath(name), options)
 		require.NoError(t, err)
 		value, closer, err := db.Get([]byte(alteredKey))
 		require.NoError(t, err)
@@ -145,7 +147,7 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 }
 
 func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	for _, victim := range followers {
 		victim.alterState(t, "wrong")
 		leader.Run(leader.getGroup().RequestComparison)
@@ -154,25 +156,25 @@ func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
 }
 
 func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	leader.alterState(t, "wrong")
 	followers[0].alterState(t, "other")
 	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
 	requestReplacement := func() (learnerCount int) {
 		g := leader.getGroup()
 		request := &wire.ReconfigureRequest{Voters: []domain.ReplicaID{g.ID, followers[0].getGroup().ID, domain.NewReplicaID(2, 4)}, Version: 1}
-		leader.Run(func() { g.reconfigurer.reconfigure(request, g.reconfigurer.buildGroupReply().Replicas) })
+		leader.Run(func() { g.Reconfigure(request) })
 		c.RunFor(time.Second)
-		return len(g.applied.Learners)
+		return len(g.GetAppliedState().Learners)
 	}
 	require.Zero(t, requestReplacement())
 	c.isolateNode(followers[1])
-	c.RunFor(2 * leaderTimeout)
+	c.RunFor(2 * raftgroup.LeaderTimeout)
 	require.Equal(t, 1, requestReplacement())
 }
 
 func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	victim := followers[1]
 	for _, isDisputed := range []bool{true, false} {
 		for index, node := range c.nodes {
@@ -188,7 +190,7 @@ func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 }
 
 func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	copied := followers[1]
 	c.isolateNode(copied)
 	leader.alterState(t, "wrong")
@@ -199,7 +201,7 @@ func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
 		return !isComparison
 	}
 	disk := copied.copyDisk()
-	require.NoError(t, disk.RemoveAll(copied.host.store.Files.GetStorePath(copied.getGroup().GetDatabase().Record.GetDirectoryName())))
+	require.NoError(t, disk.RemoveAll(copied.getStore().Files.GetStorePath(copied.getGroup().GetDatabase().Record.GetDirectoryName())))
 	for range 2 {
 		require.NoError(t, c.restartNode(copied, disk))
 		c.waitUntilApplied(copied, leader.getGroup().GetAppliedIndex())

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"bytes"
@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -34,7 +35,7 @@ const (
 )
 
 // startFilledCluster returns a group whose replicas each have tables, blob files and unflushed entries.
-func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCluster, leader *testNode, followers []*testNode) {
+func startFilledCluster(t *testing.T, nodeCount int, options rafthost.Options) (c *testCluster, leader *testNode, followers []*testNode) {
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) }
 	}
@@ -59,15 +60,15 @@ func (c *testCluster) commitValues(leader *testNode, count int) {
 
 // findFile returns the last path that matches pattern in a directory of the store.
 func (n *testNode) findFile(t *testing.T, directoryName, pattern string) string {
-	names, err := n.host.store.Files.ListNames(n.host.store.Files.GetStorePath(directoryName), "")
+	names, err := n.getStore().Files.ListNames(n.getStore().Files.GetStorePath(directoryName), "")
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
 	require.NotEmpty(t, names, "files that match %q", pattern)
-	return path.Join(n.host.store.Files.GetStorePath(directoryName), names[len(names)-1])
+	return path.Join(n.getStore().Files.GetStorePath(directoryName), names[len(names)-1])
 }
 
 func (n *testNode) findDatabaseFile(t *testing.T, pattern string) string {
-	return n.findFile(t, n.host.store.FindReplica(testShard).GetDirectoryName(), pattern)
+	return n.findFile(t, n.getStore().FindReplica(testShard).GetDirectoryName(), pattern)
 }
 
 func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
@@ -136,7 +137,7 @@ func TestDamagedFileCostsOnlyItsDatabase(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s/restart=%t", pattern, name, shouldRestart), func(t *testing.T) {
 					t.Parallel()
-					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+					c, victim, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
 					c.commitValues(victim, 70) // The log no longer starts at the first entry.
 					c.RunFor(3 * time.Second)
 					c.commitValues(victim, 1)
@@ -152,7 +153,7 @@ func TestDamagedFileCostsOnlyItsDatabase(t *testing.T) {
 }
 
 func TestScrubFindsEveryFlippedByte(t *testing.T) {
-	_, node, _ := startFilledCluster(t, 1, Options{ScrubInterval: noScrub})
+	_, node, _ := startFilledCluster(t, 1, rafthost.Options{ScrubInterval: noScrub})
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, pattern := range []string{"*.sst", "*.blob"} {
 		filePath := node.findDatabaseFile(t, pattern)
@@ -162,7 +163,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&integrity.ScrubbedFile{FileVerifier: node.getGroup().GetDatabase().DB.NewFileVerifier(node.host.store.Files.FS, filePath), Path: filePath}).VerifyNextBlocks()
+				err := (&integrity.ScrubbedFile{FileVerifier: node.getGroup().GetDatabase().DB.NewFileVerifier(node.getStore().Files.FS, filePath), Path: filePath}).VerifyNextBlocks()
 				require.Equal(t, isFlipped, raftstore.IsDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}
@@ -171,7 +172,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 
 // The damaged replica has the longest log, so the other one cannot win an election before the rebuild.
 func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	lagging, lost := followers[0], followers[1]
 	c.isolateNode(lagging)
 	index := c.commitEntry(victim, []byte("acknowledged"))
@@ -186,7 +187,7 @@ func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
 }
 
 func TestCopiesOfAllNodesRebuildADamagedReplica(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, Options{})
+	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{})
 	require.NoError(t, victim.disk.Remove(victim.findDatabaseFile(t, "*.sst")))
 	require.NoError(t, raftstore.SyncTree(victim.disk, testDirectory))
 	c.restartInVersion(codec.MaxVersion, c.nodes, c.nodes)
@@ -194,7 +195,7 @@ func TestCopiesOfAllNodesRebuildADamagedReplica(t *testing.T) {
 }
 
 func TestLastCopyOfAnEntryIsKept(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
 	lagging, absent := followers[0], followers[1]
 	c.isolateNode(lagging)
 	c.commitValues(victim, 5)
@@ -212,7 +213,7 @@ func TestLastCopyOfAnEntryIsKept(t *testing.T) {
 }
 
 func TestDamagedManifestDeletesNoTable(t *testing.T) {
-	c, node, _ := startFilledCluster(t, 1, Options{MaxLogBytes: 1})
+	c, node, _ := startFilledCluster(t, 1, rafthost.Options{MaxLogBytes: 1})
 	c.commitValues(node, 70)
 	c.RunFor(3 * time.Second)
 	c.commitValues(node, 1)
@@ -229,7 +230,7 @@ func TestDamagedManifestDeletesNoTable(t *testing.T) {
 func TestDamageIsNotSentInASnapshot(t *testing.T) {
 	for name, damageFile := range fileDamages {
 		t.Run(name, func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, MaxLogBytes: 1})
+			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, MaxLogBytes: 1})
 			c.isolateNode(followers[0])
 			c.commitValues(victim, 5)
 			c.RunFor(3 * time.Second)
@@ -242,7 +243,7 @@ func TestDamageIsNotSentInASnapshot(t *testing.T) {
 
 func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 	var hasRewriteBegun atomic.Bool
-	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
+	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
 		options := mvcc.NewPebbleOptions(nil)
 		options.EventListener = &pebble.EventListener{BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { hasRewriteBegun.Store(true) }}
 		return options
@@ -259,7 +260,7 @@ func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
 	for _, name := range []string{"flipped byte", "truncation", "removal"} {
 		for _, pattern := range []string{"*1.wal", "*.wal"} {
 			t.Run(name+"/"+pattern, func(t *testing.T) {
-				c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+				c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 				c.commitValues(victim, 70)
 				fileDamages[name](t, victim.disk, victim.findFile(t, raftstore.LogName, pattern))
 				c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
@@ -282,7 +283,7 @@ func TestDamagedSegmentAtAStartKeepsTheDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 			c.commitValues(victim, 70)
 			damageLog(t, victim)
 			require.NoError(t, c.restartNode(victim, victim.copyDisk()))
@@ -294,7 +295,7 @@ func TestDamagedSegmentAtAStartKeepsTheDisk(t *testing.T) {
 
 func TestQuarantineIsDeletedOnlyByTheClusterThatReplacedIt(t *testing.T) {
 	for _, isSameCluster := range []bool{false, true} {
-		c, node, _ := startFilledCluster(t, 1, Options{})
+		c, node, _ := startFilledCluster(t, 1, rafthost.Options{})
 		formerDisk := node.host.GetDisk()
 		fileDamages["flipped byte"](t, node.disk, node.findFile(t, raftstore.LogName, "*.wal"))
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
@@ -320,7 +321,7 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 	const maxLogBytes = 1 << 20
 	for _, isDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("damaged=", isDamaged), func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
+			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
 			c.isolateNode(followers[1]) // The leader keeps its log for this follower.
 			for range 20 {
 				c.commitEntry(victim, make([]byte, maxLogBytes/10))
@@ -334,7 +335,7 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.store.GetLog().GetSize(), int64((raftstore.LaggingLogFactor+3)*maxLogBytes))
+				require.Less(t, victim.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+3)*maxLogBytes))
 			}
 			if isDamaged {
 				victim.findFile(t, raftstore.LogName, wal.ArchivePrefix+"*")

@@ -11,19 +11,18 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
-const (
-	deletionQueryTimeout = 2 * time.Second
-)
+// DeletionQueryTimeout is the timeout of each call whose reply is a DeletionReply.
+const DeletionQueryTimeout = 2 * time.Second
 
-// deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Last.
-type deletionQuery struct {
+// DeletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Last.
+type DeletionQuery struct {
 	Shard   domain.ShardID
 	Replica domain.ReplicaID
 	Last    raftstore.HistoryPoint
 }
 
 // Code implements codec.Coder.
-func (m *deletionQuery) Code(c *codec.Codec) {
+func (m *DeletionQuery) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version3, true)
 	codec.CodeInt(c, &m.Shard)
 	codec.CodeInt(c, &m.Replica)
@@ -31,30 +30,30 @@ func (m *deletionQuery) Code(c *codec.Codec) {
 }
 
 // GetKind implements wire.Message.
-func (*deletionQuery) GetKind() wire.Kind { return 47 }
+func (*DeletionQuery) GetKind() wire.Kind { return 47 }
 
-// deletionReply has neither field set if the node has no replica that has come so far.
-type deletionReply struct {
+// DeletionReply has neither field set if the node has no replica that has come so far.
+type DeletionReply struct {
 	IsRedundant, IsForked bool
 }
 
 // Code implements codec.Coder.
-func (m *deletionReply) Code(c *codec.Codec) {
+func (m *DeletionReply) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version3, true)
 	c.CodeBool(&m.IsRedundant)
 	c.CodeBool(&m.IsForked)
 }
 
 // GetKind implements wire.Message.
-func (*deletionReply) GetKind() wire.Kind { return 48 }
+func (*DeletionReply) GetKind() wire.Kind { return 48 }
 
 func init() {
-	wire.Register[deletionQuery]()
-	wire.Register[deletionReply]()
+	wire.Register[DeletionQuery]()
+	wire.Register[DeletionReply]()
 }
 
-func (s *groupSet) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
-	group, reply := s.FindGroup(query.Shard), &deletionReply{}
+func (s *Set) handleDeletionQuery(caller eventloop.Caller, query *DeletionQuery) {
+	group, reply := s.FindGroup(query.Shard), &DeletionReply{}
 	if group == nil || group.isStopped || group.forkDetector.isForked {
 		s.loop.Reply(caller, reply)
 		return
@@ -72,14 +71,14 @@ func (s *groupSet) handleDeletionQuery(caller eventloop.Caller, query *deletionQ
 	})
 }
 
-// isRemovalConfirmed reports whether voter has applied the replica's removal and all its entries. The catalog cannot know either.
-func (g *Group) isRemovalConfirmed(task *eventloop.Task, voter domain.ReplicaID) bool {
-	last, isRead := g.readHistoryPoint(task)
+// IsRemovalConfirmed reports whether voter has applied the replica's removal and all its entries. The catalog cannot know either.
+func (g *Group) IsRemovalConfirmed(task *eventloop.Task, voter domain.ReplicaID) bool {
+	last, isRead := g.ReadHistoryPoint(task)
 	if !isRead || last.Index < g.hardState.GetCommit() || voter.GetNode() == g.loop.ID || g.forkDetector.isForked {
 		return false
 	}
-	message, _ := task.Call(voter.GetNode(), &deletionQuery{Shard: g.Shard, Replica: g.ID, Last: last}, deletionQueryTimeout)
-	reply, ok := message.(*deletionReply)
+	message, _ := task.Call(voter.GetNode(), &DeletionQuery{Shard: g.Shard, Replica: g.ID, Last: last}, DeletionQueryTimeout)
+	reply, ok := message.(*DeletionReply)
 	if ok && reply.IsForked {
 		g.forkDetector.reportFork(last.Index, 0)
 	}

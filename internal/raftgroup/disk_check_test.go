@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -17,7 +18,7 @@ import (
 // startWitnessedCluster starts a group of three, and three witnesses outside it.
 func startWitnessedCluster(t *testing.T) (c *testCluster, witnesses []*testNode) {
 	ids := []domain.NodeID{4, 5, 6}
-	c = startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: ids} }})
+	c = startCluster(t, 3, rafthost.Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: ids} }})
 	for _, id := range ids {
 		witnesses = append(witnesses, &testNode{id: id, bootRecord: &world.BootRecord{}})
 		require.NoError(t, c.restartNode(witnesses[len(witnesses)-1], vfs.NewCrashableMem()))
@@ -32,7 +33,7 @@ func TestOldDiskWaitsForAQuorumOfWitnesses(t *testing.T) {
 				_, isReport := message.(*witness.Report)
 				return !isReport || (from == copied.id && copied.host.GetDisk() == 0)
 			}
-			leader.disableAttestation()
+			leader.getGroup().DisableAttestation()
 			require.NoError(c.t, c.restartNode(copied, copied.copyDisk()))
 			c.commitEntry(leader, []byte("acknowledged"))
 		},
@@ -96,9 +97,9 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 				require.NoError(t, c.restartNode(node, node.copyDisk()))
 			}
 			c.RunFor(time.Second)
-			removed := witnesses[1].host
-			removed.store.SetCatalogVersion(test.deletionVersion)
-			removed.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: test.coordinators} }
+			removed := witnesses[1]
+			removed.getStore().SetCatalogVersion(test.deletionVersion)
+			removed.getWitnesses = func() witness.Members { return witness.Members{Coordinators: test.coordinators} }
 			require.NoError(t, c.restartNode(rolledBack, oldDisk))
 			c.RunFor(time.Minute)
 			require.Zero(t, rolledBack.host.GetDisk())
@@ -138,7 +139,7 @@ func TestEmptiedWitnessesLearnTheMarkOfAStoppedNode(t *testing.T) {
 }
 
 func TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator(t *testing.T) {
-	c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
+	c := startCluster(t, 3, rafthost.Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 	leader, followers := c.waitForLeader(c.nodes)
 	rolledBack, stale := followers[0], followers[1]
 	stale.Crash()

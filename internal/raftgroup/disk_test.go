@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -10,11 +10,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	rolledBack, unaware := followers[0], followers[1]
 	c.RunFor(time.Second)
@@ -28,7 +30,7 @@ func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
 	require.NoError(t, c.restartNode(rolledBack, oldDisk))
 	c.waitUntil("the check passes", func() bool { return rolledBack.host.GetDisk() == diskID })
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		_, isRaft := message.(*raftMessage)
+		_, isRaft := message.(*raftgroup.RaftMessage)
 		const witnessQueryKind = 42
 		isQuery := message.GetKind() == witnessQueryKind
 		return from != unaware.id && to != unaware.id && !isQuery && (from != leader.id || !isRaft)
@@ -39,20 +41,20 @@ func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
 }
 
 func TestDelayedMarkOfAnEarlierStartKeepsTheDisk(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	restarted := followers[0]
 	c.RunFor(time.Second)
-	delayed := *restarted.host.witness.GetOwnLSN()
+	delayed := *restarted.host.GetWitness().GetOwnLSN()
 	require.NoError(t, c.restartNode(restarted, restarted.copyDisk()))
 	c.waitUntilApplied(restarted, c.commitEntry(leader, []byte("entry")))
-	leader.Run(func() { require.False(t, leader.host.witness.AcceptLSN(restarted.id, delayed)) })
+	leader.Run(func() { require.False(t, leader.host.GetWitness().AcceptLSN(restarted.id, delayed)) })
 	c.RunFor(time.Second)
 	require.Equal(t, delayed.Disk, restarted.host.GetDisk())
 }
 
 func TestUnknownDiskFormatIsRefusedWithoutQuarantine(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	node.Run(func() {
@@ -64,7 +66,7 @@ func TestUnknownDiskFormatIsRefusedWithoutQuarantine(t *testing.T) {
 }
 
 func TestUnknownEntryFormatHaltsWithoutQuarantine(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.proposeEntry(node, []byte("fail"))
 	c.waitUntil("the node halts", node.IsDown)
@@ -74,11 +76,11 @@ func TestUnknownEntryFormatHaltsWithoutQuarantine(t *testing.T) {
 
 // A new cluster would list no former replica, which is the condition for deleting a quarantine.
 func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("irreplaceable"))
 	disk := node.copyDisk()
-	segment, err := disk.OpenReadWrite(node.host.store.Files.GetStorePath(raftstore.LogName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
+	segment, err := disk.OpenReadWrite(node.getStore().Files.GetStorePath(raftstore.LogName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = segment.WriteAt([]byte("damage"), 20)
 	require.NoError(t, err)
@@ -94,11 +96,11 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 
 func TestPauseDuringDiskWorkDoesNotHalt(t *testing.T) {
 	for name, isBusy := range map[string]func(*testNode) bool{
-		"log write": func(node *testNode) bool { return node.host.store.IsWriting },
+		"log write": func(node *testNode) bool { return node.getStore().IsWriting },
 		"apply":     func(node *testNode) bool { return node.getGroup().IsApplying() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, Options{})
+			c := startCluster(t, 1, rafthost.Options{})
 			node, _ := c.waitForLeader(c.nodes)
 			index := c.proposeEntry(node, []byte("entry"))
 			c.waitUntil("the work starts", func() bool { return isBusy(node) })
@@ -111,7 +113,7 @@ func TestPauseDuringDiskWorkDoesNotHalt(t *testing.T) {
 }
 
 func TestStalledDiskHalts(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	node.MaxDiskDelay = 1000 * time.Hour
 	c.proposeEntry(node, []byte("entry"))

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -10,10 +10,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 func hasRaftType(message wire.Message, types ...raftpb.MessageType) bool {
-	encoded, isRaft := message.(*raftMessage)
+	encoded, isRaft := message.(*raftgroup.RaftMessage)
 	return isRaft && slices.Contains(types, raftpb.MessageType(encoded.Type))
 }
 
@@ -21,7 +23,7 @@ func hasRaftType(message wire.Message, types ...raftpb.MessageType) bool {
 func forceCampaign(candidate, leader *testNode) {
 	group := candidate.getGroup()
 	candidate.Run(func() {
-		group.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(leader.getGroup().ID)), Term: new(group.GetTerm())})
+		group.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(leader.getGroup().ID)), Term: new(group.GetTerm())})
 	})
 }
 
@@ -38,7 +40,7 @@ func (c *testCluster) requireEntryOnNodes(nodes []*testNode, index uint64, expec
 	lastIndex := c.commitEntry(leader, []byte("last"))
 	for _, node := range nodes {
 		c.waitUntilApplied(node, lastIndex)
-		entries, err := node.host.store.GetLog().GetEntries(node.getGroup().ID, index, index+1, 0)
+		entries, err := node.getStore().GetLog().GetEntries(node.getGroup().ID, index, index+1, 0)
 		require.NoError(c.t, err)
 		require.Equal(c.t, expected, string(entries[0].Data), "entry %d on node %d", index, node.id)
 	}
@@ -47,7 +49,7 @@ func (c *testCluster) requireEntryOnNodes(nodes []*testNode, index uint64, expec
 // If the candidate led its term both before and after the crash, its first leadership would leave the old
 // leader with the longest log of that term, without the entries that the second one commits.
 func TestCandidateWithStalledDiskLeadsItsTermOnce(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	oldLeader, followers := c.waitForLeader(c.nodes)
 	candidate, lagging := followers[0], followers[1]
 	c.RunFor(time.Second)
@@ -75,7 +77,7 @@ func TestCandidateWithStalledDiskLeadsItsTermOnce(t *testing.T) {
 // A vote names only its term. One that was granted for entries that the candidate then lost in a crash
 // must not count in a second campaign for that term.
 func TestDelayedVoteDoesNotElectCandidateThatLostEntries(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	oldLeader, followers := c.waitForLeader(c.nodes)
 	candidate := followers[0]
 	c.RunFor(time.Second)
@@ -92,7 +94,7 @@ func TestDelayedVoteDoesNotElectCandidateThatLostEntries(t *testing.T) {
 
 	c.restartAfterPowerLoss(candidate)
 	forceCampaign(candidate, oldLeader)
-	require.False(t, c.RunUntil(120*time.Millisecond, func() bool { return candidate.getGroup().isRaftLeader }), "the candidate leads without entry %d", index)
+	require.False(t, c.RunUntil(120*time.Millisecond, func() bool { return candidate.getGroup().IsRaftLeader() }), "the candidate leads without entry %d", index)
 	c.requireEntryOnNodes(c.nodes, index, "acknowledged")
 }
 
@@ -102,11 +104,11 @@ func TestElectionsSucceedWhenAllDisksAreSlow(t *testing.T) {
 	for maxDelay, maxTermCount := range map[time.Duration]uint64{20 * time.Millisecond: 61, 200 * time.Millisecond: 63, time.Second: 85, 5 * time.Second: 153} {
 		t.Run(maxDelay.String(), func(t *testing.T) {
 			const electionCount = 60
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			var termCount uint64
 			var duration time.Duration
 			for range electionCount {
-				c.RunFor(2 * voteBackoffLifetime)
+				c.RunFor(2 * raftgroup.VoteBackoffLifetime)
 				leader, followers := c.waitForLeader(c.nodes)
 				term, startTime := leader.getGroup().GetTerm(), c.GetTime()
 				followers[0].MaxDiskDelay, followers[1].MaxDiskDelay = maxDelay, maxDelay

@@ -12,14 +12,14 @@ import (
 // from a source that a seed cannot replay, and because a closed connection allows a faster failover.
 // None of these durations affects safety.
 const (
-	tickInterval     = 100 * time.Millisecond
+	TickInterval     = 100 * time.Millisecond
 	quorumCheckTicks = 10
 	// leaderTimeout is the silence after which a follower forgets its leader.
 	leaderTimeout = 450 * time.Millisecond
 	// steadyLeaderTimeout replaces it once the leader's messages have been at most maxSteadyGap apart for steadyDuration.
 	// A leader that stalls often, or is behind a congested link, thus keeps the longer timeout.
 	steadyLeaderTimeout = 230 * time.Millisecond
-	maxSteadyGap        = tickInterval * 3 / 2
+	maxSteadyGap        = TickInterval * 3 / 2
 	steadyDuration      = 10 * time.Second
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
@@ -93,7 +93,7 @@ func (e *elector) getHeartbeatTickCount() int {
 // getBurstInterval returns the round trip if all other voters are distant, or else zero. While a connection's
 // congestion window is full, its messages arrive in bursts that are one round trip apart.
 func (e *elector) getBurstInterval() time.Duration {
-	if roundTrip := e.getNearestRoundTrip(); roundTrip >= leaderTimeout-tickInterval {
+	if roundTrip := e.getNearestRoundTrip(); roundTrip >= leaderTimeout-TickInterval {
 		return roundTrip
 	}
 	return 0
@@ -103,7 +103,7 @@ func (e *elector) getBurstInterval() time.Duration {
 // may share its overloaded machine, and its messages may be waiting in a socket.
 func (e *elector) discountPause() {
 	now := e.loop.GetTime()
-	e.leaderContactTime, e.runTime = min(e.leaderContactTime+max(now-e.runTime-tickInterval, 0), now), now
+	e.leaderContactTime, e.runTime = min(e.leaderContactTime+max(now-e.runTime-TickInterval, 0), now), now
 }
 
 // recordLeaderMessage takes a heartbeat or an append of term.
@@ -120,7 +120,7 @@ func (e *elector) recordLeaderMessage(term uint64) {
 
 // getLeaderTimeout returns the silence after which this follower forgets its leader.
 func (e *elector) getLeaderTimeout() time.Duration {
-	extension := time.Duration(e.getHeartbeatTickCount()-1)*tickInterval + e.getBurstInterval()
+	extension := time.Duration(e.getHeartbeatTickCount()-1)*TickInterval + e.getBurstInterval()
 	if extension == 0 && e.leaderContactTime-e.steadyStartTime >= steadyDuration {
 		// A lost packet delays the messages behind it by about two round trips more.
 		return min(steadyLeaderTimeout+2*e.loop.GetPath(e.core.GetLeader()).RoundTrip, leaderTimeout)
@@ -137,7 +137,7 @@ func (e *elector) checkLeaderSilence() {
 	e.discountPause()
 	if remaining := e.leaderContactTime + e.getLeaderTimeout() - e.loop.GetTime(); remaining <= 0 {
 		e.forgetLeader()
-	} else if remaining < tickInterval && !e.silenceTimer.IsPending() {
+	} else if remaining < TickInterval && !e.silenceTimer.IsPending() {
 		e.silenceTimer = e.loop.RunAfter(remaining, e.checkLeaderSilence)
 	}
 }

@@ -166,8 +166,8 @@ func (g *Group) applyRemainingEntries() error {
 	return g.database.DB.Flush()
 }
 
-// forkedReplica describes a replica that closeIfForked has closed.
-type forkedReplica struct {
+// ForkedReplica describes a replica that CloseIfForked has closed.
+type ForkedReplica struct {
 	Record raftstore.ReplicaRecord
 	// Applied is the last entry that the replica knew to be committed.
 	Applied wal.Position
@@ -175,8 +175,8 @@ type forkedReplica struct {
 	ForkTerm uint64
 }
 
-// closeIfForked stops a forked replica, applies its whole log and closes its database. It returns nil for any other replica.
-func (g *Group) closeIfForked(task *eventloop.Task) *forkedReplica {
+// CloseIfForked stops a forked replica, applies its whole log and closes its database. It returns nil for any other replica.
+func (g *Group) CloseIfForked(task *eventloop.Task) *ForkedReplica {
 	task.WaitUntil(time.Millisecond, func() bool {
 		return !g.forkDetector.isForked || g.isStopped || !g.applier.isApplying && g.appender.unwrittenCount == 0
 	})
@@ -186,12 +186,12 @@ func (g *Group) closeIfForked(task *eventloop.Task) *forkedReplica {
 	g.stop()
 	// Only damage lets the node continue after a failure, and that database is kept as it is.
 	g.store.AwaitDatabase(task, g.database, g.applyRemainingEntries)
-	g.set.stopReplica(g.Shard, raftstore.Retention{})
+	g.set.StopReplica(g.Shard, raftstore.Retention{})
 	g.store.WaitForRetiredDatabases(task, g.ID)
-	return &forkedReplica{g.database.Record, wal.Position{Index: g.applied.Index, Term: g.applied.Term}, g.forkDetector.forkTerm}
+	return &ForkedReplica{g.database.Record, wal.Position{Index: g.applied.Index, Term: g.applied.Term}, g.forkDetector.forkTerm}
 }
 
-// readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
-func (g *Group) readHistoryPoint(task *eventloop.Task) (point raftstore.HistoryPoint, ok bool) {
+// ReadHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
+func (g *Group) ReadHistoryPoint(task *eventloop.Task) (point raftstore.HistoryPoint, ok bool) {
 	return g.forkDetector.readHistoryPoint(task)
 }

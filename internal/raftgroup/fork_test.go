@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -12,7 +12,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -30,7 +32,7 @@ type forkedCluster struct {
 const lostEntryCount = 5
 
 func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
-	c := &forkedCluster{testCluster: startCluster(t, 3, Options{MaxLogBytes: 4 << 10})}
+	c := &forkedCluster{testCluster: startCluster(t, 3, rafthost.Options{MaxLogBytes: 4 << 10})}
 	leader, followers := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	c.intact, c.majority = leader, followers
@@ -38,7 +40,7 @@ func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
 		c.intact, c.majority = followers[0], []*testNode{leader, followers[1]}
 	}
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
-	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(c.intact.id) })
+	leader.Run(func() { leader.getGroup().TransferLeadership(c.intact.id) })
 	c.waitUntil("the intact node leads", c.intact.isLeader)
 	for range lostEntryCount {
 		c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
@@ -54,7 +56,7 @@ func (c *forkedCluster) crashWithoutMarks() {
 	c.RunFor(2 * maintenanceInterval)
 	c.isolateNode(c.intact)
 	c.intact.forgetOtherDisks()
-	c.RunFor(tickInterval)
+	c.RunFor(raftgroup.TickInterval)
 	c.intact.Crash()
 	c.Filter = nil
 }
@@ -81,7 +83,7 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.waitUntil("the alarm is raised again", c.hasForkAlarm)
 
-	names, err := c.intact.host.store.Files.ListNames(testDirectory, forkPrefix)
+	names, err := c.intact.getStore().Files.ListNames(testDirectory, forkPrefix)
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
@@ -115,7 +117,7 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			c.commitOtherEntries(test.entryCount, test.entrySize)
 			if test.hasLaterTerm {
 				leader, followers := c.waitForLeader(c.majority)
-				leader.Run(func() { leader.getGroup().transferrer.transferLeadership(0) })
+				leader.Run(func() { leader.getGroup().TransferLeadership(0) })
 				c.waitForLeader(followers)
 			}
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
@@ -131,12 +133,12 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 }
 
 func TestForkIsFoundBeyondTheStoredCommitIndex(t *testing.T) {
-	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c := &forkedCluster{testCluster: startCluster(t, 3, rafthost.Options{})}
 	c.intact, c.majority = c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
 	c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
-	require.Less(t, c.intact.host.store.GetLog().GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
+	require.Less(t, c.intact.getStore().GetLog().GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
 	diskWithPageCache := world.CopyWithPageCache(c.intact.disk)
 	c.intact.Crash()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
@@ -158,7 +160,7 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 
 	for range 3 {
 		leader.Run(func() {
-			group.reconfigurer.reconfigure(&wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID}}, group.reconfigurer.buildGroupReply().Replicas)
+			group.Reconfigure(&wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID}})
 		})
 		c.RunFor(time.Second)
 	}
@@ -167,17 +169,17 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 	require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.intact.Run(func() { c.intact.host.Reconcile(state) })
 	c.requirePreservedEntries()
-	require.Empty(t, c.intact.host.store.ListReplicas())
+	require.Empty(t, c.intact.getStore().ListReplicas())
 }
 
 func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
-	for name, isCrashDue := range map[string]func(*Host) bool{
-		"after the rename": func(h *Host) bool {
-			names, _ := h.store.Files.ListNames(testDirectory, forkPrefix)
+	for name, isCrashDue := range map[string]func(*testNode) bool{
+		"after the rename": func(n *testNode) bool {
+			names, _ := n.getStore().Files.ListNames(testDirectory, forkPrefix)
 			return len(names) > 0
 		},
-		"after the log reset": func(h *Host) bool {
-			_, lastIndex := h.store.GetLog().GetBounds(domain.NewReplicaID(1, h.loop.ID))
+		"after the log reset": func(n *testNode) bool {
+			_, lastIndex := n.getStore().GetLog().GetBounds(domain.NewReplicaID(1, n.id))
 			return lastIndex == 0
 		},
 	} {
@@ -185,9 +187,9 @@ func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 			c := startForkedCluster(t, true)
 			c.commitOtherEntries(1, 1)
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
-			c.waitUntil("the crash is due", func() bool { return isCrashDue(c.intact.host) })
+			c.waitUntil("the crash is due", func() bool { return isCrashDue(c.intact) })
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
-			_, lastIndex := c.intact.host.store.GetLog().GetBounds(domain.NewReplicaID(1, c.intact.id))
+			_, lastIndex := c.intact.getStore().GetLog().GetBounds(domain.NewReplicaID(1, c.intact.id))
 			require.Zero(t, lastIndex, "the rebuilt replica would apply the forked entries of its log")
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(1, 1))
@@ -197,7 +199,7 @@ func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 
 // The third replica has elected the rolled-back one, and has stopped for good before any commit.
 func TestForkedReplicaIsRebuiltFromALeaderWithoutACommit(t *testing.T) {
-	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c := &forkedCluster{testCluster: startCluster(t, 3, rafthost.Options{})}
 	c.intact, c.majority = c.waitForLeader(c.nodes)
 	rolledBack, third := c.majority[0], c.majority[1]
 	c.RunFor(time.Second)
@@ -212,7 +214,7 @@ func TestForkedReplicaIsRebuiltFromALeaderWithoutACommit(t *testing.T) {
 	}
 	require.NoError(t, c.restartNode(rolledBack, oldDisk))
 	c.restartNodes(third)
-	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().isRaftLeader })
+	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().IsRaftLeader() })
 	third.Crash()
 	c.restartNodes(c.intact)
 	c.waitUntil("the alarm is raised", c.hasForkAlarm)
@@ -231,16 +233,16 @@ func TestForkedReplicaIsRebuiltFromALeaderWithoutACommit(t *testing.T) {
 func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 	for name, isStopped := range map[string]bool{"before its stop": false, "before the rename": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			_, followers := c.waitForLeader(c.nodes)
 			victim := followers[0]
 			victim.Run(func() {
 				if victim.getGroup().GetDatabase().RecordDamage(integrity.ErrDiverged); isStopped {
-					victim.host.groups.stopDamagedGroups()
+					victim.host.GetGroupSet().StopDamagedGroups()
 				}
 				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})
-			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.store.ListReplicas()) == 0 })
+			c.waitUntil("the replica is deleted", func() bool { return len(victim.getStore().ListReplicas()) == 0 })
 			c.RunFor(time.Second)
 			require.NoError(t, victim.HaltError)
 			victim.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
@@ -250,7 +252,7 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 
 // Both histories have an entry with the same index and term, which Raft takes for the same entry.
 func TestForkIsFoundInAnEntryThatIsNotKnownToBeCommitted(t *testing.T) {
-	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c := &forkedCluster{testCluster: startCluster(t, 3, rafthost.Options{})}
 	c.intact, c.majority = c.nodes[2], c.nodes[:2]
 	c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
@@ -262,7 +264,7 @@ func TestForkIsFoundInAnEntryThatIsNotKnownToBeCommitted(t *testing.T) {
 	c.RunFor(time.Second)
 	term, commitIndex := leader.getGroup().GetTerm(), leader.getGroup().GetAppliedIndex()
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
-		decoded, ok := message.(*raftMessage)
+		decoded, ok := message.(*raftgroup.RaftMessage)
 		return to != c.intact.id || !ok || decoded.SenderCommit <= commitIndex
 	}
 	c.lostIndex = c.commitEntry(leader, []byte("lost"))

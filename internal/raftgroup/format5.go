@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
@@ -45,17 +46,17 @@ func wrapPositionQuery(query positionQuery) *snapshot.ChunkRequest {
 	return request
 }
 
-func (s *groupSet) handleWrappedPositionQuery(caller eventloop.Caller, request *snapshot.ChunkRequest) {
+func (s *Set) handleWrappedPositionQuery(caller eventloop.Caller, request *snapshot.ChunkRequest) {
 	query := &positionQuery{request.PeerHeader}
 	query.To = domain.ReplicaID(request.Transfer)
-	s.handlePositionQuery(query, func(reply *positionReply) {
+	s.handlePositionQuery(query, func(reply *rollback.PositionReply) {
 		s.loop.Reply(caller, &snapshot.ChunkReply{Batch: codec.Append(nil, reply)})
 	})
 }
 
 // unwrapPositionReply returns any other message unchanged.
 func unwrapPositionReply(message wire.Message) wire.Message {
-	var answer positionReply
+	var answer rollback.PositionReply
 	if reply, ok := message.(*snapshot.ChunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
 		return &answer
 	}

@@ -2,15 +2,11 @@ package raftgroup
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -38,18 +34,3 @@ func TestFormat5CarriesValuesInTheFieldsOfV050(t *testing.T) {
 type untranslatedMessage struct{ raftMessage }
 
 func (m *untranslatedMessage) Code(c *codec.Codec) { m.codeCommonFields(c, &m.Commit, &m.RejectHint) }
-
-func TestWrappedPositionQueryIsAnswered(t *testing.T) {
-	c := startCluster(t, 3, Options{})
-	leader, followers := c.waitForLeader(c.nodes)
-	asker, answer := followers[0].getGroup(), wire.Message(nil)
-	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		require.IsNotType(t, &positionReply{}, message)
-		return true
-	}
-	request := wrapPositionQuery(positionQuery{asker.guardDriver.outbox.newPeerHeader(leader.getGroup().ID, 0)})
-	asker.loop.Call(leader.id, request, time.Second, func(message wire.Message, _ error) { answer = message })
-	c.RunFor(time.Second)
-	require.IsType(t, &snapshot.ChunkReply{}, answer)
-	require.True(t, unwrapPositionReply(answer).(*positionReply).IsConfirmedLeader)
-}

@@ -7,8 +7,5 @@ import (
 )
 
 func TestFormats(t *testing.T) {
-	wiretest.CheckFormats(t, wiretest.Samples{
-		"suspicionRecord":    wiretest.NewZero[suspicionRecord],
-		"drainedReplicaList": wiretest.NewZero[drainedReplicaList],
-	}, "raftMessage.deferral")
+	wiretest.CheckFormats(t, nil, "raftMessage.deferral")
 }

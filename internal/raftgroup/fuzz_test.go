@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -17,7 +18,7 @@ func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&raftstore.DiskRecord{Format: raftstore.DiskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&raftstore.Manifest{CatalogVersion: 1, Replicas: []raftstore.ReplicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
-		&suspicionRecord{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
+		&rollback.Record{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
 		&raftstore.AppliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
 	} {
 		f.Add(codec.Append(nil, seed))
@@ -25,7 +26,7 @@ func FuzzDiskRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wiretest.CheckRoundTrip[raftstore.DiskRecord](t, data)
 		wiretest.CheckRoundTrip[raftstore.Manifest](t, data)
-		wiretest.CheckRoundTrip[suspicionRecord](t, data)
+		wiretest.CheckRoundTrip[rollback.Record](t, data)
 		wiretest.CheckRoundTrip[raftstore.AppliedState](t, data)
 	})
 }
@@ -35,7 +36,7 @@ func FuzzMessages(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&raftMessage{PeerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
 		&confirmMessage{PeerHeader: header, Number: 7, IsReply: true},
-		&positionReply{Term: 4, AppliedIndex: 7, Voters: []domain.ReplicaID{2, 3}},
+		&rollback.PositionReply{Term: 4, AppliedIndex: 7, Voters: []domain.ReplicaID{2, 3}},
 		&snapshot.ChunkRequest{PeerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
 		&snapshot.ChunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
 	} {
@@ -44,7 +45,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wiretest.CheckRoundTrip[raftMessage](t, data)
 		wiretest.CheckRoundTrip[confirmMessage](t, data)
-		wiretest.CheckRoundTrip[positionReply](t, data)
+		wiretest.CheckRoundTrip[rollback.PositionReply](t, data)
 		wiretest.CheckRoundTrip[snapshot.ChunkRequest](t, data)
 		wiretest.CheckRoundTrip[snapshot.ChunkReply](t, data)
 	})

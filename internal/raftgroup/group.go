@@ -34,7 +34,7 @@ type Machine interface {
 // Group is one replica of a Raft group. It passes ticks, messages and each raft.Ready to its parts.
 type Group struct {
 	raftCore
-	set             *groupSet
+	set             *Set
 	store           *raftstore.Store
 	loop            *eventloop.Loop
 	machine         Machine
@@ -65,7 +65,7 @@ type Group struct {
 	forkDetector  forkDetector
 }
 
-func newGroup(s *groupSet, opened *raftstore.Database) (*Group, error) {
+func newGroup(s *Set, opened *raftstore.Database) (*Group, error) {
 	g := assembleGroup(s, opened)
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := s.store.GetLog().GetHardState(g.ID)
@@ -104,7 +104,8 @@ func (g *Group) replaceMachine(installed *raftstore.Database) {
 	}
 }
 
-func (g *Group) startElections() {
+// StartElections lets the replica campaign. It requires a verified disk.
+func (g *Group) StartElections() {
 	g.elector.scheduleFirstElection()
 	g.scheduleReady()
 }
@@ -134,7 +135,7 @@ func (g *Group) handleTick() {
 // A replica that cannot apply entries would win, and never serve.
 func (g *Group) canCampaign() bool {
 	return g.appender.unwrittenCount == 0 && len(g.voteGate.withheld) == 0 &&
-		!g.applier.cannotApply() && !g.set.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+		!g.applier.cannotApply() && !g.set.isDraining && !g.guardDriver.getVoteGuard().IsWaiting()
 }
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }
@@ -194,7 +195,7 @@ func (g *Group) RunInBackground(work func() error, done func(error)) {
 }
 
 func (g *Group) processReady() {
-	for !g.isStopped && !g.set.owner.hasDiskFailed() && g.raft.HasReady() {
+	for !g.isStopped && !g.set.owner.HasDiskFailed() && g.raft.HasReady() {
 		g.isBuildingReady = true
 		ready := g.raft.Ready()
 		g.isBuildingReady = false
@@ -276,8 +277,8 @@ func (g *Group) AreAllVotersActive() bool { return g.peers.areAllVotersActive() 
 // IsStopped reports whether the replica has ended all participation in its group.
 func (g *Group) IsStopped() bool { return g.isStopped }
 
-// startReplay applies the stored committed entries. It does not require a verified disk.
-func (g *Group) startReplay() { g.scheduleReady() }
+// StartReplay applies the stored committed entries. It does not require a verified disk.
+func (g *Group) StartReplay() { g.scheduleReady() }
 
 // DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while
 // RequiredLogs keeps a majority of them from electing a leader.

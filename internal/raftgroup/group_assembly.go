@@ -7,7 +7,7 @@ import (
 )
 
 // assembleGroup connects the parts of a Group, and starts nothing.
-func assembleGroup(s *groupSet, opened *raftstore.Database) *Group {
+func assembleGroup(s *Set, opened *raftstore.Database) *Group {
 	g := &Group{raftCore: raftCore{Shard: opened.Record.Shard, ID: opened.Record.ID, applied: opened.Flushed}, set: s, store: s.store, loop: s.loop}
 	loop, core, peers, store := s.loop, &g.raftCore, &g.peers, s.store
 	g.scheduleReady = loop.NewTrigger(g.processReady)
@@ -19,7 +19,7 @@ func assembleGroup(s *groupSet, opened *raftstore.Database) *Group {
 		shouldWithholdEntries: g.shouldWithholdEntries, resolveSplitVote: g.elector.resolveSplitVote,
 	}
 	g.voteGate = voteGate{
-		loop: loop, core: core, attester: s.witness.Attester, diskMark: s.witness.GetOwnLSN(),
+		loop: loop, core: core, attester: s.witness.Attester, durableLSN: s.witness.GetOwnLSN(),
 		transmitRaftMessage: g.outbox.transmitRaftMessage, extendElection: g.elector.extendElection,
 	}
 	g.commitGate = commitGate{loop: loop, core: core, attester: s.witness.Attester}
@@ -48,13 +48,13 @@ func assembleGroup(s *groupSet, opened *raftstore.Database) *Group {
 	g.leaderWaiters = leaderWaitList{loop: loop, core: core}
 	g.confirmer = confirmer{loop: loop, core: core, outbox: &g.outbox, confirmedNumbers: map[domain.ReplicaID]uint64{}}
 	g.guardDriver = voteGuardDriver{
-		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: s.options.Guards, appender: &g.appender,
+		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, rollbackState: s.options.RollbackState, appender: &g.appender,
 	}
 	g.reconfigurer = reconfigurer{sender: g.sender, core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
 	g.receiver = snapshotReceiver{
 		loop: loop, core: core, store: store, fetcher: s.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}
 	g.reclaimer = store.NewReclaimer()
-	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: s.store.GetLog(), store: store, wakeLifecycle: s.owner.wakeLifecycle}
+	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: s.store.GetLog(), store: store, wakeLifecycle: s.owner.WakeLifecycle}
 	return g
 }

@@ -15,36 +15,32 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-// groupOwner controls the disk on which a groupSet runs.
-type groupOwner interface {
-	// isDiskVerified reports whether the groups may send and receive messages.
-	isDiskVerified() bool
-	// hasDiskFailed is true from reportDamage until the disk has been replaced.
-	hasDiskFailed() bool
-	// reportDamage receives evidence that the shared log has lost writes.
-	reportDamage(err error)
-	// wakeLifecycle requests the installation of rebuilt replicas, and the preservation of forked ones.
-	wakeLifecycle()
-	// stopReplacedReplicas runs in the event that has added a group.
-	stopReplacedReplicas()
+const drainTimeout = 3 * time.Second
+
+// Owner controls the disk on which a Set runs.
+type Owner interface {
+	// IsDiskVerified reports whether the groups may send and receive messages.
+	IsDiskVerified() bool
+	// HasDiskFailed is true from ReportDamage until the disk has been replaced.
+	HasDiskFailed() bool
+	// ReportDamage receives evidence that the shared log has lost writes.
+	ReportDamage(err error)
+	// WakeLifecycle requests the installation of rebuilt replicas, and the preservation of forked ones.
+	WakeLifecycle()
+	// StopReplacedReplicas runs in the event that has added a group.
+	StopReplacedReplicas()
 }
 
-// guardRegistry holds the vote guards of a disk, which outlast rebuilds and restarts.
-type guardRegistry interface {
-	findGuard(id domain.ReplicaID) *voteGuard
-	suspectReplica(id domain.ReplicaID) *voteGuard
-	clearReplica(id domain.ReplicaID)
-}
-
-// setOptions configure a groupSet. rafthost.Options describes the fields of the same names.
-type setOptions struct {
-	Owner                  groupOwner
-	Guards                 guardRegistry
+// SetOptions configure a Set. rafthost.Options describes the fields of the same names.
+type SetOptions struct {
+	Owner                  Owner
+	RollbackState          *rollback.State
 	Witness                *witness.Service
 	NewMachine             func(group *Group, db *engine.DB, seed []byte) (Machine, error)
 	ObserveMessage         func(*Group, *raftpb.Message)
@@ -54,12 +50,12 @@ type setOptions struct {
 	ScrubInterval          time.Duration
 }
 
-// groupSet holds the running replicas of a node and the limits that they share, and routes messages to them.
-type groupSet struct {
+// Set holds the running replicas of a node and the limits that they share, and routes messages to them.
+type Set struct {
 	loop    *eventloop.Loop
 	store   *raftstore.Store
-	options setOptions
-	owner   groupOwner
+	options SetOptions
+	owner   Owner
 	witness *witness.Service
 
 	fetcher        *snapshot.Fetcher
@@ -74,9 +70,9 @@ type groupSet struct {
 	isDraining bool
 }
 
-// newGroupSet returns an empty set, which receives no message before registerHandlers.
-func newGroupSet(loop *eventloop.Loop, store *raftstore.Store, options setOptions) *groupSet {
-	s := &groupSet{
+// NewSet returns an empty set, which receives no message before RegisterHandlers.
+func NewSet(loop *eventloop.Loop, store *raftstore.Store, options SetOptions) *Set {
+	s := &Set{
 		loop: loop, store: store, options: options, owner: options.Owner, witness: options.Witness,
 		fetcher: snapshot.NewFetcher(loop, store, options.SnapshotBytesPerSecond), applyBudget: raftstore.NewApplyBudget(&loop.Tuning.Replication),
 		catchUpWindows: catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}},
@@ -87,26 +83,26 @@ func newGroupSet(loop *eventloop.Loop, store *raftstore.Store, options setOption
 	return s
 }
 
-// registerHandlers makes the set receive the messages of peers, gateways and the controller.
-func (s *groupSet) registerHandlers() {
+// RegisterHandlers makes the set receive the messages of peers, gateways and the controller.
+func (s *Set) RegisterHandlers() {
 	s.registerPeerHandlers()
 	s.registerAdminHandlers()
 	s.loop.AddDisconnectListener(func(node domain.NodeID) {
-		for _, group := range s.listActiveGroups() {
+		for _, group := range s.ListActiveGroups() {
 			group.handleDisconnect(node)
 		}
 	})
 }
 
-// tickGroups must run every tickInterval.
-func (s *groupSet) tickGroups() {
-	for _, group := range s.listActiveGroups() {
+// TickGroups must run every TickInterval.
+func (s *Set) TickGroups() {
+	for _, group := range s.ListActiveGroups() {
 		group.handleTick()
 	}
 }
 
-// runMaintenance truncates the logs and compacts the databases. It requires a verified disk.
-func (s *groupSet) runMaintenance() {
+// RunMaintenance truncates the logs and compacts the databases. It requires a verified disk.
+func (s *Set) RunMaintenance() {
 	s.fetcher.ExpireShortages()
 	for _, group := range s.groups {
 		group.appender.storeCommitIndex()
@@ -121,51 +117,52 @@ func (s *groupSet) runMaintenance() {
 	s.relocator.relocateEntries()
 }
 
-// getRebuilder returns the rebuilder of the set's damaged replicas.
-func (s *groupSet) getRebuilder() *integrity.Rebuilder { return s.rebuilder }
+// GetRebuilder returns the rebuilder of the set's damaged replicas.
+func (s *Set) GetRebuilder() *integrity.Rebuilder { return s.rebuilder }
 
-// getScrubber returns the scrubber of the set's replicas.
-func (s *groupSet) getScrubber() *integrity.Scrubber { return s.scrubber }
+// GetScrubber returns the scrubber of the set's replicas.
+func (s *Set) GetScrubber() *integrity.Scrubber { return s.scrubber }
 
-// findOpenGroup is FindGroup, also while the disk is unverified.
-func (s *groupSet) findOpenGroup(shard domain.ShardID) *Group {
+// FindOpenGroup is FindGroup, also while the disk is unverified.
+func (s *Set) FindOpenGroup(shard domain.ShardID) *Group {
 	if index, found := s.findGroupIndex(shard); found {
 		return s.groups[index]
 	}
 	return nil
 }
 
-func (s *groupSet) findGroupIndex(shard domain.ShardID) (int, bool) {
+func (s *Set) findGroupIndex(shard domain.ShardID) (int, bool) {
 	return slices.BinarySearchFunc(s.groups, shard, func(g *Group, shard domain.ShardID) int { return cmp.Compare(g.Shard, shard) })
 }
 
 // FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
-func (s *groupSet) FindGroup(shard domain.ShardID) *Group {
-	if index, found := s.findGroupIndex(shard); found && s.owner.isDiskVerified() {
+func (s *Set) FindGroup(shard domain.ShardID) *Group {
+	if index, found := s.findGroupIndex(shard); found && s.owner.IsDiskVerified() {
 		return s.groups[index]
 	}
 	return nil
 }
 
 // ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
-func (s *groupSet) ListGroups() []*Group { return s.groups }
+func (s *Set) ListGroups() []*Group { return s.groups }
 
-func (s *groupSet) listActiveGroups() []*Group {
-	if !s.owner.isDiskVerified() {
+// ListActiveGroups is ListGroups, but empty while the disk is unverified.
+func (s *Set) ListActiveGroups() []*Group {
+	if !s.owner.IsDiskVerified() {
 		return nil
 	}
 	return s.groups
 }
 
 // Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
-func (s *groupSet) Drain(done func()) {
+func (s *Set) Drain(done func()) {
 	s.loop.StartTask(func(task *eventloop.Task) {
 		defer done()
 		s.flushBeforeStop(task)
 		s.isDraining = true
 		for deadline := s.loop.GetTime() + drainTimeout; s.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
 			isLeading := false
-			for _, group := range s.listActiveGroups() {
+			for _, group := range s.ListActiveGroups() {
 				isLeading = group.transferrer.drainLeadership() || isLeading
 			}
 			if !isLeading {
@@ -175,8 +172,8 @@ func (s *groupSet) Drain(done func()) {
 	})
 }
 
-// stopReplica ends the group or the rebuild of shard.
-func (s *groupSet) stopReplica(shard domain.ShardID, policy raftstore.Retention) {
+// StopReplica ends the group or the rebuild of shard.
+func (s *Set) StopReplica(shard domain.ShardID, policy raftstore.Retention) {
 	s.rebuilder.CancelRebuild(shard)
 	if index, found := s.findGroupIndex(shard); found {
 		group := s.groups[index]
@@ -185,15 +182,16 @@ func (s *groupSet) stopReplica(shard domain.ShardID, policy raftstore.Retention)
 	}
 }
 
-// stopReplicaForDeletion is stopReplica, but first waits until a diverged database is safe from the deletion.
-func (s *groupSet) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
-	for s.stopDamagedGroups(); s.rebuilder.GetState(shard) == integrity.RebuildPreserving; {
+// StopReplicaForDeletion is StopReplica, but first waits until a diverged database is safe from the deletion.
+func (s *Set) StopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
+	for s.StopDamagedGroups(); s.rebuilder.GetState(shard) == integrity.RebuildPreserving; {
 		task.Sleep(time.Millisecond)
 	}
-	s.stopReplica(shard, raftstore.Retention{})
+	s.StopReplica(shard, raftstore.Retention{})
 }
 
-func (s *groupSet) AddGroup(opened *raftstore.Database) error {
+// AddGroup starts the replica of opened, or its rebuild if opened is damaged.
+func (s *Set) AddGroup(opened *raftstore.Database) error {
 	group, err := newGroup(s, opened)
 	if err != nil {
 		s.store.RetireDatabase(opened, raftstore.Retention{})
@@ -206,19 +204,19 @@ func (s *groupSet) AddGroup(opened *raftstore.Database) error {
 	index, _ := s.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
 	s.groups = slices.Insert(slices.Clone(s.groups), index, group)
-	if s.owner.isDiskVerified() {
-		group.startElections()
+	if s.owner.IsDiskVerified() {
+		group.StartElections()
 	}
-	s.owner.stopReplacedReplicas()
+	s.owner.StopReplacedReplicas()
 	return nil
 }
 
-// stopDamagedGroups replaces each group whose database has failed with a rebuild.
-func (s *groupSet) stopDamagedGroups() {
+// StopDamagedGroups replaces each group whose database has failed with a rebuild.
+func (s *Set) StopDamagedGroups() {
 	for _, group := range s.groups {
 		if cause := group.database.GetDamage(); cause != nil && !group.isStopped {
 			// A diverged database is kept, and must then be complete without the log.
-			s.stopReplica(group.Shard, raftstore.Retention{ShouldFlush: errors.Is(cause, integrity.ErrDiverged)})
+			s.StopReplica(group.Shard, raftstore.Retention{ShouldFlush: errors.Is(cause, integrity.ErrDiverged)})
 			s.rebuilder.StartRebuild(group.database.Record, cause)
 		}
 	}
@@ -226,17 +224,17 @@ func (s *groupSet) stopDamagedGroups() {
 
 // flushBeforeStop does most of the work of Close while the replicas still follow their logs. They then have
 // less to fetch after the restart. Each pass flushes what was applied during the previous one.
-func (s *groupSet) flushBeforeStop(task *eventloop.Task) {
+func (s *Set) flushBeforeStop(task *eventloop.Task) {
 	const timeout, shortPassDuration = 10 * time.Second, 300 * time.Millisecond
 	deadline := s.loop.GetTime() + timeout
 	for duration := shortPassDuration; duration >= shortPassDuration && s.loop.GetTime() < deadline; {
 		startTime := s.loop.GetTime()
-		for _, group := range s.listActiveGroups() {
+		for _, group := range s.ListActiveGroups() {
 			if !group.isStopped && !group.receiver.isInstalling && !group.truncator.isFlushing && group.applied.Index > group.truncator.flushedIndex {
 				group.truncator.flushThrough(group.applied.Index)
 			}
 		}
-		for s.loop.GetTime() < deadline && slices.ContainsFunc(s.listActiveGroups(), func(group *Group) bool { return group.truncator.isFlushing }) {
+		for s.loop.GetTime() < deadline && slices.ContainsFunc(s.ListActiveGroups(), func(group *Group) bool { return group.truncator.isFlushing }) {
 			task.Sleep(5 * time.Millisecond)
 		}
 		duration = s.loop.GetTime() - startTime
@@ -244,7 +242,7 @@ func (s *groupSet) flushBeforeStop(task *eventloop.Task) {
 }
 
 // GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
-func (s *groupSet) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
+func (s *Set) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
 	currentAge = s.store.GetWriteAge()
 	for _, group := range s.groups {
 		if group.applier.isStalled() {
@@ -256,7 +254,7 @@ func (s *groupSet) GetLogWrites() (finished measure.Histogram, currentAge time.D
 
 // FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with
 // StatusNotLeader and returns nil.
-func (s *groupSet) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
+func (s *Set) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
 	group := s.FindGroup(shard)
 	if group != nil && group.isLeader {
 		return group
@@ -265,7 +263,7 @@ func (s *groupSet) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardI
 	return nil
 }
 
-func (s *groupSet) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
+func (s *Set) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
 	header := wire.Header{Status: wire.StatusNotLeader}
 	if group != nil {
 		header = group.GetHeader(wire.StatusNotLeader)
@@ -274,9 +272,9 @@ func (s *groupSet) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
 }
 
 // ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.
-func (s *groupSet) ListWaitingShards() (shards []domain.ShardID) {
-	for _, group := range s.listActiveGroups() {
-		if group.guardDriver.getVoteGuard().isWaiting() {
+func (s *Set) ListWaitingShards() (shards []domain.ShardID) {
+	for _, group := range s.ListActiveGroups() {
+		if group.guardDriver.getVoteGuard().IsWaiting() {
 			shards = append(shards, group.Shard)
 		}
 	}

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -8,10 +8,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 func TestDeposedLeaderGetsNoConfirmation(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	deposed, others := c.waitForLeader(c.nodes)
 	confirmationCount := 0
 	requestConfirmation := func() { deposed.getGroup().Confirm(func() { confirmationCount++ }) }
@@ -22,7 +24,7 @@ func TestDeposedLeaderGetsNoConfirmation(t *testing.T) {
 	c.waitForLeader(others)
 	// Confirmations pass again, but no Raft message reveals the new term.
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		_, isConfirmation := message.(*confirmMessage)
+		_, isConfirmation := message.(*raftgroup.ConfirmMessage)
 		return isConfirmation || (from != deposed.id && to != deposed.id)
 	}
 	require.True(t, deposed.isLeader(), "the deposed leader must not have stepped down yet")
@@ -33,7 +35,7 @@ func TestDeposedLeaderGetsNoConfirmation(t *testing.T) {
 }
 
 func TestCommittedEntrySurvivesPowerLossOfAllNodes(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	index := c.commitEntry(leader, []byte("saved"))
 	leader.Crash()
@@ -41,18 +43,18 @@ func TestCommittedEntrySurvivesPowerLossOfAllNodes(t *testing.T) {
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
 	}
 	successor, _ := c.waitForLeader(followers)
-	entries, err := successor.host.store.GetLog().GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
+	entries, err := successor.getStore().GetLog().GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }
 
 func TestOlderReconfigurationIsIgnored(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	group := leader.getGroup()
 	reconfigure := func(version uint64, voters ...domain.ReplicaID) (isComplete bool) {
 		leader.Run(func() {
-			isComplete = group.reconfigurer.reconfigure(&wire.ReconfigureRequest{Version: version, Voters: voters}, group.reconfigurer.buildGroupReply().Replicas)
+			isComplete = group.Reconfigure(&wire.ReconfigureRequest{Version: version, Voters: voters})
 		})
 		c.RunFor(time.Second)
 		return isComplete
@@ -67,7 +69,7 @@ func TestOlderReconfigurationIsIgnored(t *testing.T) {
 
 // The writes during each snapshot exceed the log that is kept for a follower that merely lags.
 func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
-	c := startCluster(t, 3, Options{MaxLogBytes: 4 << 10, SnapshotBytesPerSecond: 100 << 10, SnapshotChunkBytes: 16 << 10})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 4 << 10, SnapshotBytesPerSecond: 100 << 10, SnapshotChunkBytes: 16 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	writeFor := func(duration time.Duration) (lastIndex uint64) {
 		for range duration / (50 * time.Millisecond) {
@@ -83,12 +85,12 @@ func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
 	group := followers[0].getGroup()
 	require.Equal(t, lastIndex, group.GetAppliedIndex())
 	require.EqualValues(t, 1, group.GetDatabase().Record.Generation, "number of snapshots")
-	base, _ := leader.host.store.GetLog().GetBounds(leader.getGroup().ID)
+	base, _ := leader.getStore().GetLog().GetBounds(leader.getGroup().ID)
 	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
 }
 
 func TestFollowerAnswersALeaderRequestAfterAnElectionOrTheTimeout(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	client, group := c.StartNode(9), leader.getGroup()
 	term := group.GetTerm()
@@ -103,43 +105,43 @@ func TestFollowerAnswersALeaderRequestAfterAnElectionOrTheTimeout(t *testing.T) 
 	}
 	for node, minTerm := range []uint64{0, term} {
 		_, duration := askForLeader(followers[node].id, minTerm)
-		require.Less(t, duration, tickInterval, "a follower that knows a leader of MinTerm %d", minTerm)
+		require.Less(t, duration, raftgroup.TickInterval, "a follower that knows a leader of MinTerm %d", minTerm)
 	}
 	_, duration := askForLeader(leader.id, term+1)
-	require.Less(t, duration, tickInterval, "the leader")
+	require.Less(t, duration, raftgroup.TickInterval, "the leader")
 	header, duration := askForLeader(followers[0].id, term+1)
 	require.Equal(t, leader.id, header.Leader)
 	require.GreaterOrEqual(t, duration, wire.LeaderWaitTimeout)
 
-	c.Schedule(tickInterval, func() { leader.Run(func() { group.transferrer.transferLeadership(followers[1].id) }) })
+	c.Schedule(raftgroup.TickInterval, func() { leader.Run(func() { group.TransferLeadership(followers[1].id) }) })
 	header, duration = askForLeader(followers[0].id, term+1)
 	require.Equal(t, followers[1].id, header.Leader)
-	require.Less(t, duration, 2*tickInterval)
+	require.Less(t, duration, 2*raftgroup.TickInterval)
 }
 
 func TestStoppedReplicaAnswersItsLeaderRequests(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	_, followers := c.waitForLeader(c.nodes)
 	client, group, isAnswered := c.StartNode(9), followers[0].getGroup(), false
 	client.Run(func() {
 		request := &wire.LeaderRequest{Target: wire.Target{Shard: group.Shard}, MinTerm: group.GetTerm() + 1}
 		client.Loop.Call(followers[0].id, request, time.Minute, func(_ wire.Message, err error) { isAnswered = err == nil })
 	})
-	c.RunFor(tickInterval)
+	c.RunFor(raftgroup.TickInterval)
 	require.False(t, isAnswered)
-	followers[0].Run(group.stop)
-	c.RunFor(tickInterval)
+	followers[0].Run(group.Stop)
+	c.RunFor(raftgroup.TickInterval)
 	require.True(t, isAnswered)
 }
 
 func TestProposeDoesNotRetainData(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, _ := c.waitForLeader(c.nodes)
 	data := []byte("saved")
 	index := c.proposeEntry(leader, data)
 	clear(data)
 	c.waitUntilApplied(leader, index)
-	entries, err := leader.host.store.GetLog().GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
+	entries, err := leader.getStore().GetLog().GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(entries[0].Data))
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"bytes"
@@ -14,7 +14,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -24,6 +27,16 @@ const (
 	testShard     = 1
 	testDirectory = "/data"
 	testTimeout   = 10 * time.Second
+)
+
+// The names of kept databases and the periods of a rafthost.Host.
+const (
+	forkPrefix          = "fork-"
+	forkLogName         = "log-entries"
+	undrainedPrefix     = "removed-shard-"
+	undrainedNameFormat = undrainedPrefix + "%d-%x"
+	maintenanceInterval = time.Second
+	stallTimeout        = time.Minute
 )
 
 // unstoredEntryPrefix starts an entry that takes space only in the log, like an update whose history is discarded.
@@ -69,7 +82,7 @@ type testNode struct {
 	*world.Node
 	id   domain.NodeID
 	disk *vfs.MemFS
-	host *Host
+	host *rafthost.Host
 	// readFaults outlasts a restart.
 	readFaults world.ReadFaults
 	// fileIdentity is the identity of all files of the disk.
@@ -78,30 +91,27 @@ type testNode struct {
 	// bootRecord, if set, outlasts a restart.
 	bootRecord  witness.BootRecord
 	compactions compactionTracker
+	// The fields below belong to the current process. The functions start as the options of the same names.
+	startTime    time.Duration
+	getRelay     func() domain.NodeID
+	getWitnesses func() witness.Members
 }
 
-func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
+func (n *testNode) getGroup() *raftgroup.Group { return n.host.FindGroup(testShard) }
+
+func (n *testNode) getStore() *raftstore.Store { return n.host.GetGroupSet().GetStore() }
+
+func (n *testNode) getRollbackState() *rollback.State { return n.host.GetGroupSet().GetRollbackState() }
 
 func (n *testNode) isLeader() bool {
 	return !n.IsDown() && n.getGroup() != nil && n.getGroup().IsLeader()
 }
 
-// trustingAttester reports every LSN as attested.
-type trustingAttester struct{ attester }
-
-func (trustingAttester) IsAttested(witness.DurableLSN, witness.Waiter) bool { return true }
-
-// disableAttestation makes the process vote and commit without its witnesses.
-func (n *testNode) disableAttestation() {
-	group, trusting := n.getGroup(), trustingAttester{n.host.witness.Attester}
-	group.voteGate.attester, group.commitGate.attester = trusting, trusting
-}
-
 // forgetOtherDisks adds the loss of all witnessed LSNs to the next log write.
 func (n *testNode) forgetOtherDisks() {
 	n.Run(func() {
-		for disk := range n.host.witness.GetSequences() {
-			n.host.witness.SetSequence(disk, 0)
+		for disk := range n.host.GetWitness().GetSequences() {
+			n.host.GetWitness().SetSequence(disk, 0)
 		}
 	})
 }
@@ -118,13 +128,13 @@ func (n *testNode) hasQuarantine() bool {
 type testCluster struct {
 	*world.World
 	t        *testing.T
-	options  Options
+	options  rafthost.Options
 	nodes    []*testNode
 	founders []domain.ReplicaID
-	// catalogVersion is the result of Options.FetchCatalogVersion.
+	// catalogVersion is the result of rafthost.Options.FetchCatalogVersion.
 	catalogVersion uint64
 	// hosts includes those that have crashed.
-	hosts []*Host
+	hosts []*rafthost.Host
 }
 
 // close also closes the databases, whose goroutines would keep all disks in memory until the last test has ended.
@@ -139,10 +149,10 @@ func (c *testCluster) close() {
 	}
 }
 
-func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
+func startCluster(t *testing.T, nodeCount int, options rafthost.Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
-	options.NewMachine = func(group *Group, _ *engine.DB, _ []byte) (Machine, error) {
-		return flushWaitingMachine{buffers: group.store.GetWriteBuffers()}, nil
+	options.NewMachine = func(group *raftgroup.Group, _ *engine.DB, _ []byte) (raftgroup.Machine, error) {
+		return flushWaitingMachine{buffers: group.GetStore().GetWriteBuffers()}, nil
 	}
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }
@@ -174,7 +184,9 @@ func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 		return node.trackCompactions(c.options.NewPebbleOptions(shard))
 	}
 	options.FS, node.disk, node.Node = nodeDisk{emptyDisk{node.readFaults.WrapFS(disk)}, node}, disk, c.StartNode(node.id)
-	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
+	node.startTime, node.getRelay, node.getWitnesses = node.GetTime(), func() domain.NodeID { return 0 }, options.GetWitnesses
+	options.GetRelay, options.GetWitnesses = func() domain.NodeID { return node.getRelay() }, func() witness.Members { return node.getWitnesses() }
+	node.Run(func() { node.host, err = rafthost.NewHost(node.Loop, options) })
 	if err == nil {
 		c.hosts = append(c.hosts, node.host)
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
-func (s *groupSet) registerPeerHandlers() {
+func (s *Set) registerPeerHandlers() {
 	eventloop.Handle(s.loop, s.handleDeletionQuery)
 	eventloop.Handle(s.loop, s.handleChecksumRequest)
 	eventloop.Handle(s.loop, s.handleRecordRequest)
@@ -28,12 +29,12 @@ func (s *groupSet) registerPeerHandlers() {
 		}
 	})
 	eventloop.Handle(s.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := s.acceptPeerMessage(&message.PeerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
+		if group := s.acceptPeerMessage(&message.PeerHeader); group != nil && group.guardDriver.getVoteGuard().AllowsTerm(message.Term) {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, query *positionQuery) {
-		s.handlePositionQuery(query, func(reply *positionReply) { s.loop.Reply(caller, reply) })
+		s.handlePositionQuery(query, func(reply *rollback.PositionReply) { s.loop.Reply(caller, reply) })
 	})
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *snapshot.ChunkRequest) {
 		if request.To == 0 {
@@ -47,7 +48,7 @@ func (s *groupSet) registerPeerHandlers() {
 }
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
-func (s *groupSet) findRecipient(header *raftstore.PeerHeader) *Group {
+func (s *Set) findRecipient(header *raftstore.PeerHeader) *Group {
 	if !s.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
 		return nil
 	}
@@ -59,7 +60,7 @@ func (s *groupSet) findRecipient(header *raftstore.PeerHeader) *Group {
 }
 
 // acceptPeerMessage is findRecipient, and records the contact.
-func (s *groupSet) acceptPeerMessage(header *raftstore.PeerHeader) *Group {
+func (s *Set) acceptPeerMessage(header *raftstore.PeerHeader) *Group {
 	group := s.findRecipient(header)
 	if group != nil {
 		group.peers.getPeer(header.From).contactTime = s.loop.GetTime()
@@ -90,7 +91,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
 		if _, lastIndex := g.store.GetLog().GetBounds(g.ID); message.Commit > lastIndex {
-			g.set.owner.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			g.set.owner.ReportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
 			return
 		}
 		fallthrough
@@ -149,7 +150,7 @@ func (g *Group) handleDisconnect(node domain.NodeID) {
 	}
 }
 
-func (s *groupSet) handleChecksumRequest(caller eventloop.Caller, request *integrity.ChecksumRequest) {
+func (s *Set) handleChecksumRequest(caller eventloop.Caller, request *integrity.ChecksumRequest) {
 	reply := &integrity.ChecksumReply{}
 	if g := s.acceptPeerMessage(&request.PeerHeader); g != nil {
 		g.comparer.HandleRequest(request, reply)
@@ -157,9 +158,9 @@ func (s *groupSet) handleChecksumRequest(caller eventloop.Caller, request *integ
 	s.loop.Reply(caller, reply)
 }
 
-func (s *groupSet) handleRecordRequest(caller eventloop.Caller, request *integrity.RecordRequest) {
+func (s *Set) handleRecordRequest(caller eventloop.Caller, request *integrity.RecordRequest) {
 	g := s.acceptPeerMessage(&request.PeerHeader)
-	if !s.owner.isDiskVerified() {
+	if !s.owner.IsDiskVerified() {
 		return // The disk may hold the record.
 	} else if g == nil || len(request.Key) == 0 {
 		s.loop.Reply(caller, &integrity.RecordReply{})
@@ -169,9 +170,9 @@ func (s *groupSet) handleRecordRequest(caller eventloop.Caller, request *integri
 }
 
 // offerRebuildSource passes on a message whose recipient does not run.
-func (s *groupSet) offerRebuildSource(message *raftMessage) {
+func (s *Set) offerRebuildSource(message *raftMessage) {
 	switch kind := raftpb.MessageType(message.Type); {
-	case !s.owner.isDiskVerified():
+	case !s.owner.IsDiskVerified():
 	case kind == raftpb.MsgHeartbeat:
 		s.rebuilder.OfferLeader(message.PeerHeader)
 	case kind == raftpb.MsgPreVote:

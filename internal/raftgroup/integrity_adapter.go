@@ -8,10 +8,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
-// integrityAdapter presents a groupSet to its rebuilder and its scrubber.
-type integrityAdapter struct{ *groupSet }
+// integrityAdapter presents a Set to its rebuilder and its scrubber.
+type integrityAdapter struct{ *Set }
 
-func (a integrityAdapter) WakeLifecycle() { a.owner.wakeLifecycle() }
+func (a integrityAdapter) WakeLifecycle() { a.owner.WakeLifecycle() }
 
 func (a integrityAdapter) HasRebuilds() bool { return a.rebuilder.HasRebuilds() }
 
@@ -23,14 +23,7 @@ func (a integrityAdapter) ListComparers() (comparers []*integrity.Comparer) {
 }
 
 func (a integrityAdapter) RequireLogTerm(id domain.ReplicaID, term uint64) {
-	guard := a.options.Guards.findGuard(id)
-	if guard == nil {
-		guard = a.options.Guards.suspectReplica(id)
-		guard.hasBounds = true
-	}
-	if guard.last.Term < term {
-		guard.last = wal.Position{Term: term}
-	}
+	a.options.RollbackState.RequireLogTerm(id, term)
 }
 
 func (a integrityAdapter) AcknowledgeCopy(shard domain.ShardID, leader domain.ReplicaID, position wal.Position) {

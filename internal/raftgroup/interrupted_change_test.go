@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"cmp"
@@ -14,6 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/membership"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -40,8 +42,8 @@ func (c *testCluster) restartInVersion(version codec.Version, running, copied []
 // has stored its commit index. Only subject has the next entry, which the leader sent before it had written it.
 func (c *testCluster) storeInterruptedChange(kind raftpb.ConfChangeType, subject, informed *testNode) {
 	c.RunFor(time.Second)
-	last := subject.getGroup().appender.getStoredPosition()
-	entryType, data, err := raftpb.MarshalConfChange(membershipChange{kind: kind, id: subject.getGroup().ID}.encodeChange(nil))
+	last := subject.getGroup().GetStoredPosition()
+	entryType, data, err := raftpb.MarshalConfChange(membership.Change{Kind: kind, ID: subject.getGroup().ID}.EncodeChange(nil))
 	require.NoError(c.t, err)
 	for _, node := range c.nodes {
 		update := wal.Update{
@@ -55,7 +57,7 @@ func (c *testCluster) storeInterruptedChange(kind raftpb.ConfChangeType, subject
 			update.HardState.Commit = new(last.Index + 1)
 		}
 		node.Crash()
-		require.NoError(c.t, node.host.store.GetLog().Write(wal.Batch{Updates: []wal.Update{update}}))
+		require.NoError(c.t, node.getStore().GetLog().Write(wal.Batch{Updates: []wal.Update{update}}))
 	}
 }
 
@@ -72,7 +74,7 @@ func TestVotersElectALeaderBesideALongerLogThatCannotCampaign(t *testing.T) {
 	} {
 		for _, version := range supportedVersions {
 			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
-				c := startCluster(t, test.nodeCount, Options{})
+				c := startCluster(t, test.nodeCount, rafthost.Options{})
 				leader, followers := c.waitForLeader(c.nodes)
 				nodes := append(slices.Clip(followers), leader)
 				if test.kind == raftpb.ConfChangeAddNode {
@@ -89,7 +91,7 @@ func TestVotersElectALeaderBesideALongerLogThatCannotCampaign(t *testing.T) {
 // The removed replica is gone, and only the other voters can tell the lagging one so.
 func TestCopyWaitsForNoReplicaWhoseRemovalItHasMissed(t *testing.T) {
 	for _, version := range supportedVersions {
-		c := startCluster(t, 4, Options{})
+		c := startCluster(t, 4, rafthost.Options{})
 		leader, followers := c.waitForLeader(c.nodes)
 		followers[0].Crash()
 		c.commitMembershipChange(leader, followers[1].getGroup().ID, raftpb.ConfChangeRemoveNode)
@@ -107,7 +109,7 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := world.New(seed).Random
-			c := startCluster(t, 3+2*(random.IntN(4)/3), Options{})
+			c := startCluster(t, 3+2*(random.IntN(4)/3), rafthost.Options{})
 			*c.Random = *random
 			leader, _ := c.waitForLeader(c.nodes)
 			leavingIndexes := random.Perm(len(c.nodes))[:[]int{0, 1, 1, len(c.nodes) / 2}[random.IntN(4)]]
@@ -123,8 +125,8 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 					leader = c.nodes[index]
 				}
 				group := leader.getGroup()
-				leader.Run(func() { group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas) })
-				return len(group.GetAppliedState().Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.GetAppliedState().Index
+				leader.Run(func() { group.Reconfigure(request) })
+				return len(group.GetAppliedState().Learners) > 0 && group.GetPendingChangeIndex() > group.GetAppliedState().Index
 			}
 			c.waitUntil("the promotion is proposed", advanceChange)
 			index := random.IntN(len(c.nodes))
@@ -157,13 +159,13 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			t.Log(len(running), "nodes run,", len(copied), "on copies")
 			c.restartInVersion(supportedVersions[seed%2], running, copied)
 			leader, _ = c.waitForLeader(running)
-			term, err := leader.host.store.GetLog().GetTerm(leader.getGroup().ID, acknowledged.Index)
+			term, err := leader.getStore().GetLog().GetTerm(leader.getGroup().ID, acknowledged.Index)
 			require.NoError(t, err)
 			require.Equal(t, acknowledged.Term, term, "the leader lacks the acknowledged entry %d", acknowledged.Index)
 			c.waitUntil("no voter is suspect", func() bool {
 				return slices.ContainsFunc(running, func(node *testNode) bool {
 					return node.isLeader() && !slices.ContainsFunc(node.getGroup().GetAppliedState().Voters, func(id domain.ReplicaID) bool {
-						return c.nodes[id.GetNode()-1].host.suspicion.guards[id] != nil
+						return c.nodes[id.GetNode()-1].getRollbackState().FindGuard(id) != nil
 					})
 				})
 			})

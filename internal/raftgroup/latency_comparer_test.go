@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -7,17 +7,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 func TestLeaderWithoutCoordinatorsTransfersOnlyToAFasterFollower(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	for _, node := range c.nodes {
-		node.getGroup().latencies.getCoordinatorLatency = func() time.Duration { return time.Second }
+		node.getGroup().SetCoordinatorLatency(func() time.Duration { return time.Second })
 	}
 	hasResigned := func() bool { return !leader.getGroup().IsLeader() }
 	require.False(t, c.RunUntil(10*time.Second, hasResigned), "the followers are equally slow")
-	followers[1].getGroup().latencies.getCoordinatorLatency = nil
+	followers[1].getGroup().SetCoordinatorLatency(nil)
 	require.True(t, c.RunUntil(5*time.Second, hasResigned), "the leader stays")
 	successor, _ := c.waitForLeader(followers)
 	require.Equal(t, followers[1].id, successor.id)
@@ -29,7 +32,7 @@ func TestLeaderWithAStalledDiskTransfersOnlyToAHealthyQuorum(t *testing.T) {
 		expectsTransfer                                         bool
 	}{{3, 0, 0, true}, {3, 1, 0, false}, {3, 0, 1, false}, {3, 2, 0, false}, {5, 1, 0, true}, {5, 0, 1, true}, {5, 1, 1, false}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := startCluster(t, test.voterCount, Options{})
+			c := startCluster(t, test.voterCount, rafthost.Options{})
 			leader, followers := c.waitForLeader(c.nodes)
 			c.RunFor(time.Second)
 			stalled, others := followers[:test.stalledFollowerCount], followers[test.stalledFollowerCount:]
@@ -42,7 +45,7 @@ func TestLeaderWithAStalledDiskTransfersOnlyToAHealthyQuorum(t *testing.T) {
 			}
 			healthy, term := others[test.isolatedFollowerCount:], leader.getGroup().GetTerm()
 			c.proposeEntry(leader, []byte("stalled"))
-			require.Equal(t, test.expectsTransfer, c.RunUntil(maxLeaderStallAge+time.Second, func() bool {
+			require.Equal(t, test.expectsTransfer, c.RunUntil(raftgroup.MaxLeaderStallAge+time.Second, func() bool {
 				return slices.ContainsFunc(followers, func(node *testNode) bool { return node.getGroup().GetTerm() > term })
 			}))
 			if test.expectsTransfer {
@@ -55,27 +58,27 @@ func TestLeaderWithAStalledDiskTransfersOnlyToAHealthyQuorum(t *testing.T) {
 }
 
 func TestLeaderWithAStalledDiskTransfersToRecoveredFollowers(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	for _, follower := range followers {
 		follower.Loop.Tuning.Placement.MinRecoveryDelay, follower.WorkStallRate = time.Minute, 1
 		c.commitEntry(leader, []byte("earlier"))
-		c.RunFor(2 * stalledDiskLatency)
+		c.RunFor(2 * raftgroup.StalledDiskLatency)
 		follower.WorkStallRate = 0
 		follower.ResumeWork()
 	}
 	leader.WorkStallRate = 1
 	defer func() { leader.WorkStallRate = 0; leader.ResumeWork() }()
 	c.proposeEntry(leader, []byte("stalled"))
-	require.True(t, c.RunUntil(maxLeaderStallAge+time.Second, func() bool { return slices.ContainsFunc(followers, (*testNode).isLeader) }))
+	require.True(t, c.RunUntil(raftgroup.MaxLeaderStallAge+time.Second, func() bool { return slices.ContainsFunc(followers, (*testNode).isLeader) }))
 	for _, follower := range followers {
-		require.True(t, follower.getGroup().latencies.diskPenalty.IsActive)
+		require.True(t, follower.getGroup().HasDiskPenalty())
 	}
 }
 
 func TestSimilarlySlowDisksCauseNoTransfer(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, _ := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	for _, node := range c.nodes {

@@ -22,7 +22,7 @@ type leaderWaitList struct {
 	waiters []leaderWaiter
 }
 
-func (s *groupSet) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
+func (s *Set) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
 	group := s.FindGroup(request.Shard)
 	if group == nil || group.leaderWaiters.canReportLeader(request.MinTerm) {
 		s.refuseAsNotLeader(caller, group)

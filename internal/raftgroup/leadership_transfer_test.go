@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -9,11 +9,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 // Dropped acknowledgements stand for a link whose round trip exceeds Raft's transfer timeout.
 func TestTransferDoesNotWaitLongForAnAcknowledgement(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	successor := followers[0]
 	c.waitUntilApplied(successor, c.commitEntry(leader, []byte("acknowledged")))
@@ -23,9 +25,9 @@ func TestTransferDoesNotWaitLongForAnAcknowledgement(t *testing.T) {
 	}
 	index := c.commitEntry(leader, []byte("unacknowledged"))
 
-	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(successor.id) })
-	c.RunFor(transferAcknowledgementTimeout / 2)
+	leader.Run(func() { leader.getGroup().TransferLeadership(successor.id) })
+	c.RunFor(raftgroup.TransferAcknowledgementTimeout / 2)
 	require.True(t, leader.isLeader(), "the transfer first waits for the acknowledgement")
-	require.True(t, c.RunUntil(transferAcknowledgementTimeout, successor.isLeader))
+	require.True(t, c.RunUntil(raftgroup.TransferAcknowledgementTimeout, successor.isLeader))
 	c.requireEntryOnNodes(c.nodes, index, "unacknowledged")
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 // writeBesideSlowFollower lets the follower of a repeated snapshot write one chunk every 8 s.
@@ -19,12 +20,12 @@ func writeBesideSlowFollower(t *testing.T) (longestDelay time.Duration, isLogDro
 	}
 	follower.MinDiskDelay = 8 * time.Second
 	writeTime := c.GetTime()
-	for range 30 * time.Second / tickInterval {
-		if writeEntries(tickInterval) == 0 {
+	for range 30 * time.Second / raftgroup.TickInterval {
+		if writeEntries(raftgroup.TickInterval) == 0 {
 			writeTime = c.GetTime()
 		}
 		longestDelay = max(longestDelay, c.GetTime()-writeTime)
-		isLogDropped = isLogDropped || !leader.getGroup().truncator.retained.HasCopy()
+		isLogDropped = isLogDropped || !leader.getGroup().GetRetainedLog().HasCopy()
 	}
 	require.Less(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
 	return longestDelay, isLogDropped

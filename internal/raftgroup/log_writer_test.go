@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -8,14 +8,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 func TestBusyLeaderDelaysItsWriteUntilItIsNeeded(t *testing.T) {
 	const interval = 80 * time.Millisecond
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, _ := c.waitForLeader(c.nodes)
-	c.RunFor(maintenanceInterval + interval - (leader.GetTime()-leader.host.maintenanceTime)%maintenanceInterval)
+	c.RunFor(maintenanceInterval + interval - (leader.GetTime()-leader.startTime)%maintenanceInterval)
 	leader.Run(func() { leader.Loop.SetTickInterval(interval) })
 	startTime := c.GetTime()
 	c.commitEntry(leader, []byte("acknowledged"))
@@ -31,7 +32,7 @@ func TestBusyLeaderDelaysItsWriteUntilItIsNeeded(t *testing.T) {
 
 	leader.Run(func() {
 		followerEntry := &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1))}
-		leader.host.store.AddUpdate(wal.Update{Replica: domain.NewReplicaID(9, leader.id), Reset: &wal.Position{}, Entries: []*raftpb.Entry{followerEntry}})
+		leader.getStore().AddUpdate(wal.Update{Replica: domain.NewReplicaID(9, leader.id), Reset: &wal.Position{}, Entries: []*raftpb.Entry{followerEntry}})
 	})
 	c.RunFor(interval / 4)
 	index = c.proposeEntry(leader, []byte("alone"))

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 // allowLinksWithin drops all messages that start or end outside nodes.
@@ -33,7 +35,7 @@ func (c *testCluster) addEmptyNode() *testNode {
 func (c *testCluster) assignReplicas(nodes ...*testNode) {
 	shard := cluster.Shard{ID: testShard, Founders: c.founders}
 	for _, node := range c.nodes {
-		shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(1, node.id), Disk: node.host.witness.GetOwnLSN().Disk})
+		shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(1, node.id), Disk: node.host.GetWitness().GetOwnLSN().Disk})
 	}
 	for _, node := range nodes {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 1, Shards: []cluster.Shard{shard}}) })
@@ -41,7 +43,7 @@ func (c *testCluster) assignReplicas(nodes ...*testNode) {
 }
 
 func TestCopyFromBeforeItsFoundingReplicaWaitsForItsPeers(t *testing.T) {
-	c := startCluster(t, 0, Options{})
+	c := startCluster(t, 0, rafthost.Options{})
 	disks := map[*testNode]*vfs.MemFS{}
 	for range 3 {
 		node := c.addEmptyNode()
@@ -62,20 +64,20 @@ func TestCopyFromBeforeItsFoundingReplicaWaitsForItsPeers(t *testing.T) {
 
 // The copy and the removed replica know nothing of the successor, and the third voter has yet to apply its addition.
 func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	copied, followers := c.waitForLeader(c.nodes)
 	removed, stale := followers[0], followers[1]
 	c.RunFor(time.Second)
 	oldDisk, successor := copied.copyDisk(), c.addEmptyNode()
 	c.assignReplicas(successor)
 	c.allowLinksWithin(copied, stale, successor)
-	stale.getGroup().applier.pausedDatabase = stale.getGroup().GetDatabase()
+	stale.getGroup().SetPausedDatabase(stale.getGroup().GetDatabase())
 	for _, change := range []*raftpb.ConfChange{
 		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(domain.NewReplicaID(1, successor.id)))},
 		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(removed.getGroup().ID))},
 	} {
 		group := copied.getGroup()
-		copied.Run(func() { group.appendEntry(func() error { return group.raft.ProposeConfChange(change) }) })
+		copied.Run(func() { group.ProposeChange(change) })
 		c.RunFor(time.Second)
 	}
 	c.allowLinksWithin(copied, successor)
@@ -87,29 +89,29 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	stale.forgetOtherDisks() // A power loss takes the marks that it has not stored.
 	c.restartOnCopy(copied, oldDisk)
 	c.RunFor(5 * time.Second)
-	stale.getGroup().applier.pausedDatabase = nil
-	stale.Run(stale.getGroup().applier.retryApply)
+	stale.getGroup().SetPausedDatabase(nil)
+	stale.Run(stale.getGroup().RetryApply)
 	(&copiedCluster{testCluster: c, copied: copied, stale: stale}).requireNoLeader()
 }
 
 // The candidate has the lost vote and needs one more, which a replica without the acknowledged entry would give.
 func TestLostVoteElectsNoCandidateAmongFiveReplicas(t *testing.T) {
-	c := startCluster(t, 5, Options{})
+	c := startCluster(t, 5, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	copied, candidate, current, stale := followers[0], followers[1], followers[2], followers[3]
 	c.RunFor(3 * maintenanceInterval)
 	oldDisk := copied.copyDisk()
-	var delayedRequest raftMessage
+	var delayedRequest raftgroup.RaftMessage
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		if to == stale.id && hasRaftType(message, raftpb.MsgVote) {
-			delayedRequest = *message.(*raftMessage)
+			delayedRequest = *message.(*raftgroup.RaftMessage)
 		}
 		return (from == candidate.id || from == copied.id) == (to == candidate.id || to == copied.id)
 	}
 	forceCampaign(candidate, leader)
-	candidate.host.groups.isDraining = true // It starts no further campaign, as if it were paused.
+	candidate.host.GetGroupSet().StopCampaigns() // It starts no further campaign, as if it were paused.
 	c.RunFor(50 * time.Millisecond)
-	require.Equal(t, uint64(candidate.getGroup().ID), copied.getGroup().hardState.GetVote())
+	require.Equal(t, uint64(candidate.getGroup().ID), copied.getGroup().GetHardState().GetVote())
 
 	c.isolateNode(candidate)
 	c.restartOnCopy(copied, oldDisk)
@@ -118,6 +120,6 @@ func TestLostVoteElectsNoCandidateAmongFiveReplicas(t *testing.T) {
 	c.commitEntry(leader, []byte("acknowledged"))
 	c.allowLinksWithin(candidate, stale)
 	candidate.Run(func() { candidate.Loop.Notify(stale.id, &delayedRequest) })
-	require.False(t, c.RunUntil(time.Second, func() bool { return candidate.getGroup().isRaftLeader }), "a replica without the entry leads")
+	require.False(t, c.RunUntil(time.Second, func() bool { return candidate.getGroup().IsRaftLeader() }), "a replica without the entry leads")
 	require.Equal(t, candidate.getGroup().GetTerm(), stale.getGroup().GetTerm())
 }

@@ -1,133 +1,35 @@
-package raftgroup
+package raftgroup_test
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
-// membershipModel is a group whose changes take effect at once. Its first member is the leader.
-type membershipModel struct {
-	t          *testing.T
-	members    membership
-	requested  []domain.ReplicaID
-	lastSerial uint32
-}
-
-func (m *membershipModel) findMemberIndex(id domain.ReplicaID) int {
-	return slices.IndexFunc(m.members, func(member wire.ReplicaStatus) bool { return member.ID == id })
-}
-
-func (m *membershipModel) listVoters() membership {
-	voters, _ := m.members.partitionMembers(func(member wire.ReplicaStatus) bool { return member.IsVoter })
-	return voters
-}
-
-// replaceReplica requests a successor on node for requested[index].
-func (m *membershipModel) replaceReplica(index int, node domain.NodeID, isOldReplicaActive bool) {
-	if old := m.findMemberIndex(m.requested[index]); old >= 0 && !isOldReplicaActive {
-		m.members[old].IsActive, m.members[old].IsCaughtUp = false, false
-	}
-	m.lastSerial++
-	m.requested[index] = domain.NewReplicaID(m.lastSerial, node)
-}
-
-// applyNextChange also lets some requested learners catch up, and checks the resulting voters.
-func (m *membershipModel) applyNextChange(random *rand.Rand) {
-	for index, member := range m.members {
-		if slices.Contains(m.requested, member.ID) && random.IntN(3) == 0 {
-			m.members[index].IsActive, m.members[index].IsCaughtUp = true, true
-		}
-	}
-	change := m.members.planChange(m.requested, m.members[0].ID)
-	removed := change.predecessor
-	switch {
-	case change.id == 0:
-	case change.kind == raftpb.ConfChangeAddLearnerNode:
-		m.members = append(m.members, wire.ReplicaStatus{ID: change.id})
-	case change.kind == raftpb.ConfChangeAddNode:
-		m.members[m.findMemberIndex(change.id)].IsVoter = true
-	default:
-		removed = change.id
-	}
-	m.members = slices.DeleteFunc(m.members, func(member wire.ReplicaStatus) bool { return member.ID == removed })
-	hasVote := map[domain.NodeID]bool{}
-	for _, voter := range m.listVoters() {
-		require.False(m.t, hasVote[voter.ID.GetNode()], "a node has two votes in %+v", m.members)
-		hasVote[voter.ID.GetNode()] = true
-	}
-	require.GreaterOrEqual(m.t, len(hasVote), len(m.requested)-1)
-}
-
-// runMembershipModels calls inject between the changes of groups of 3 and 5, and then requires each
-// group to reach the requested voters. index is in a minority that excludes the leader.
-func runMembershipModels(t *testing.T, inject func(m *membershipModel, random *rand.Rand, index int)) {
-	for seed := range uint64(300) {
-		random, voterCount := rand.New(rand.NewPCG(seed, 0)), 3+2*int(seed%2)
-		m := &membershipModel{t: t, lastSerial: 10}
-		for index := range voterCount {
-			m.requested = append(m.requested, domain.NewReplicaID(1, domain.NodeID(index+1)))
-			m.members = append(m.members, wire.ReplicaStatus{ID: m.requested[index], IsVoter: true, IsActive: true, IsCaughtUp: true})
-		}
-		for range 10 {
-			inject(m, random, 1+random.IntN(voterCount/2))
-			for range random.IntN(8) {
-				m.applyNextChange(random)
-			}
-		}
-		for range 100 {
-			m.applyNextChange(random)
-		}
-		require.True(t, m.members.hasExactVoters(m.requested), "seed %d ended with %+v", seed, m.members)
-	}
-}
-
-func TestIntactMajorityKeepsItsQuorumWhenSuccessorsAreLost(t *testing.T) {
-	runMembershipModels(t, func(m *membershipModel, random *rand.Rand, index int) {
-		nodes := []domain.NodeID{m.requested[index].GetNode(), domain.NodeID(m.lastSerial)}
-		m.replaceReplica(index, nodes[random.IntN(2)], false)
-		require.GreaterOrEqual(t, m.listVoters().countActiveMembers(), getMajority(len(m.listVoters())), "%+v", m.members)
-	})
-}
-
-func TestNodeGetsNoSecondVoteWhileItsLostReplicaSeemsActive(t *testing.T) {
-	runMembershipModels(t, func(m *membershipModel, _ *rand.Rand, index int) {
-		m.replaceReplica(index, m.requested[index].GetNode(), true)
-	})
-}
-
-func TestMoveOfAnActiveReplicaNeverReducesTheVoters(t *testing.T) {
-	runMembershipModels(t, func(m *membershipModel, _ *rand.Rand, index int) {
-		require.GreaterOrEqual(t, len(m.listVoters()), len(m.requested))
-		m.replaceReplica(index, domain.NodeID(m.lastSerial), true)
-	})
-}
-
 func TestGroupSurvivesItsLeaderOnceARemovalIsComplete(t *testing.T) {
-	c := startCluster(t, 4, Options{})
+	c := startCluster(t, 4, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	group, removed, remaining := leader.getGroup(), followers[0], followers[1:]
 	request := &wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID, remaining[0].getGroup().ID, remaining[1].getGroup().ID}}
 	repeatRequest := func() (isComplete bool) {
 		for range 5 {
 			leader.Run(func() {
-				isComplete = group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas)
+				isComplete = group.Reconfigure(request)
 			})
-			c.RunFor(tickInterval / 2)
+			c.RunFor(raftgroup.TickInterval / 2)
 		}
 		return isComplete
 	}
 	changeIndex := group.GetLastIndex() + 1
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		sent, isRaft := message.(*raftMessage)
+		sent, isRaft := message.(*raftgroup.RaftMessage)
 		return !isRaft || sent.Commit < changeIndex
 	}
 	require.False(t, repeatRequest(), "no follower knows that the removal is committed")
@@ -149,21 +51,21 @@ func TestReplacementOnASpareSurvivesDiskLossAtEachStep(t *testing.T) {
 	const maxStepCount = 5
 	for stepCount := 1; stepCount <= maxStepCount; stepCount++ {
 		for _, isSpareLost := range []bool{true, false} {
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			leader, followers := c.waitForLeader(c.nodes)
 			group, kept, down, spare := leader.getGroup(), followers[0], followers[1], &testNode{id: 4}
 			down.Crash()
 			require.NoError(t, c.restartNode(spare, vfs.NewCrashableMem()))
-			successor := cluster.Replica{ID: domain.NewReplicaID(2, spare.id), Disk: spare.host.witness.GetOwnLSN().Disk}
+			successor := cluster.Replica{ID: domain.NewReplicaID(2, spare.id), Disk: spare.host.GetWitness().GetOwnLSN().Disk}
 			spare.Run(func() {
 				spare.host.Reconcile(&cluster.State{Version: 1, Shards: []cluster.Shard{{ID: testShard, Replicas: []cluster.Replica{successor}}}})
 			})
 			request, isComplete := &wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID, kept.getGroup().ID, successor.ID}}, false
 			for range stepCount {
 				leader.Run(func() {
-					isComplete = group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas)
+					isComplete = group.Reconfigure(request)
 				})
-				c.RunFor(10 * tickInterval)
+				c.RunFor(10 * raftgroup.TickInterval)
 			}
 			require.Equal(t, stepCount == maxStepCount, isComplete)
 

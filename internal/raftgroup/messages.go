@@ -149,7 +149,7 @@ func (m *confirmMessage) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*confirmMessage) GetKind() wire.Kind { return 41 }
 
-// positionQuery asks a voter for its positionReply on behalf of a suspect replica.
+// positionQuery asks a voter for its rollback.PositionReply on behalf of a suspect replica.
 type positionQuery struct{ raftstore.PeerHeader }
 
 // Code implements codec.Coder.
@@ -161,12 +161,8 @@ func (m *positionQuery) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*positionQuery) GetKind() wire.Kind { return 49 }
 
-// GetKind implements wire.Message.
-func (*positionReply) GetKind() wire.Kind { return 50 }
-
 func init() {
 	wire.Register[positionQuery]()
-	wire.Register[positionReply]()
 	wire.Register[raftMessage]()
 	wire.Register[confirmMessage]()
 }

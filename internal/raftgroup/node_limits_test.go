@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -8,23 +8,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
-
-func TestCatchUpWindowServesShardsInTurn(t *testing.T) {
-	window := catchUpWindow{messages: []catchUpMessage{{shard: 1, lastIndex: 7, byteCount: maxAppendBytes}}}
-	window.recordResponse(&raftMessage{PeerHeader: raftstore.PeerHeader{Shard: 1}, Index: 6})
-	require.False(t, window.admitMessage(2, maxAppendBytes, 0))
-	require.False(t, window.admitMessage(3, maxAppendBytes, 0))
-	window.recordResponse(&raftMessage{PeerHeader: raftstore.PeerHeader{Shard: 1}, Index: 7})
-	require.False(t, window.admitMessage(1, maxAppendBytes, 0))
-	require.True(t, window.admitMessage(2, maxAppendBytes, 0))
-	require.True(t, window.admitMessage(1, maxAppendBytes, 2*catchUpWaitTimeout), "shard 3 has stopped asking")
-}
 
 func TestFollowerWithAStalledDiskHoldsFewEntriesAndCatchesUp(t *testing.T) {
 	const entryBytes, limitBytes = 10 << 10, 50 << 10
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	stalled, lastIndex := followers[0], c.commitEntry(leader, []byte("first"))
 	c.waitUntilApplied(stalled, lastIndex)
@@ -33,7 +23,7 @@ func TestFollowerWithAStalledDiskHoldsFewEntriesAndCatchesUp(t *testing.T) {
 		lastIndex = c.commitEntry(leader, make([]byte, entryBytes))
 	}
 	c.RunFor(100 * time.Millisecond)
-	require.Equal(t, limitBytes, stalled.host.store.GetUnwrittenBytes())
+	require.Equal(t, limitBytes, stalled.getStore().GetUnwrittenBytes())
 	stalled.WorkStallRate = 0
 	stalled.ResumeWork()
 	c.waitUntilApplied(stalled, lastIndex)
@@ -43,11 +33,11 @@ func TestCatchUpEndsWithoutDelayingCommitsOnTheLeadersLink(t *testing.T) {
 	// The writes for two followers take half of the link.
 	const entryBytes, writeInterval, byteDuration = 50 << 10, 4 * time.Millisecond, 20 * time.Nanosecond
 	for _, latency := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
-		c := startCluster(t, 3, Options{})
+		c := startCluster(t, 3, rafthost.Options{})
 		leader, followers := c.waitForLeader(c.nodes)
 		var idleTime, maxQueueDelay time.Duration
 		c.GetExtraDelay = func(from, _ domain.NodeID, message wire.Message) time.Duration {
-			appended, isRaftMessage := message.(*raftMessage)
+			appended, isRaftMessage := message.(*raftgroup.RaftMessage)
 			if from != leader.id || !isRaftMessage {
 				return latency
 			}

@@ -28,7 +28,7 @@ type outbox struct {
 	store         *raftstore.Store
 	quorumLatency *time.Duration
 	host          interface {
-		isDiskVerified() bool
+		IsDiskVerified() bool
 	}
 	shouldWithholdEntries func(to domain.ReplicaID, previousIndex uint64) bool
 
@@ -61,7 +61,7 @@ func (o *outbox) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
-	if !o.host.isDiskVerified() {
+	if !o.host.IsDiskVerified() {
 		return
 	}
 	to := domain.ReplicaID(message.GetTo())

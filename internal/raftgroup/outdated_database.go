@@ -12,14 +12,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
-// discardOutdatedDatabases lets a lagging replica catch up although its disk cannot hold two copies. The replica
+// DiscardOutdatedDatabases lets a lagging replica catch up although its disk cannot hold two copies. The replica
 // keeps its log and its votes. The task handles one replica at a time, and runs as long as the host.
-func (s *groupSet) discardOutdatedDatabases(task *eventloop.Task) {
+func (s *Set) DiscardOutdatedDatabases(task *eventloop.Task) {
 	for ; ; task.Sleep(snapshot.SpaceRetryInterval) {
-		for _, group := range s.listActiveGroups() {
+		for _, group := range s.ListActiveGroups() {
 			if group.shouldDiscardDatabase(task) {
 				group.database.RecordDamage(integrity.ErrOutdated)
-				s.stopDamagedGroups()
+				s.StopDamagedGroups()
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
 // isLaggingForSpace is false while the node writes a snapshot, whose installation will return space.
 func (g *Group) isLaggingForSpace() bool {
 	s := g.set
-	if !s.owner.isDiskVerified() || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
+	if !s.owner.IsDiskVerified() || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
 		s.fetcher.IsFetching() || s.store.HasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
@@ -74,8 +74,8 @@ func (g *Group) isDatabaseRedundant(task *eventloop.Task) bool {
 	var holders []domain.ReplicaID
 	for _, voter := range g.applied.Voters {
 		if isRead && voter.GetNode() != g.loop.ID {
-			message, _ := task.Call(voter.GetNode(), &deletionQuery{Shard: g.Shard, Last: last}, deletionQueryTimeout)
-			if reply, ok := message.(*deletionReply); ok && reply.IsRedundant {
+			message, _ := task.Call(voter.GetNode(), &DeletionQuery{Shard: g.Shard, Last: last}, DeletionQueryTimeout)
+			if reply, ok := message.(*DeletionReply); ok && reply.IsRedundant {
 				holders = append(holders, voter)
 			}
 		}

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -13,6 +13,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -28,7 +30,7 @@ func TestDeposedLeaderDoesNotConfirmACopy(t *testing.T) {
 		"newest format, lacks an election":   {codec.MaxVersion, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			c.waitForLeader(c.nodes)
 			for _, node := range c.nodes {
 				node.Crash()
@@ -63,20 +65,20 @@ func TestDeposedLeaderDoesNotConfirmACopy(t *testing.T) {
 func TestCopyAndOnePeerPassTheTermOfAnAbsentCandidate(t *testing.T) {
 	for laggingIndex, name := range []string{"the copy lags", "the peer lags"} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			absent, followers := c.waitForLeader(c.nodes)
 			copied := followers[0]
 			c.RunFor(time.Second)
 			c.isolateNode(followers[laggingIndex])
 			index := c.commitEntry(absent, []byte("acknowledged"))
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-				_, isRaft := message.(*raftMessage)
+				_, isRaft := message.(*raftgroup.RaftMessage)
 				return !isRaft
 			}
 			c.RunFor(3 * time.Second)
 			forceCampaign(absent, copied)
 			c.restartOnCopy(copied, copied.copyDisk())
-			c.waitUntil("the copy has its bounds", func() bool { return copied.getGroup() != nil && copied.getGroup().guardDriver.getVoteGuard().hasBounds })
+			c.waitUntil("the copy has its bounds", func() bool { return copied.getGroup() != nil && copied.getGroup().HasVoteBounds() })
 			absent.Crash()
 			c.Filter = nil
 			c.requireEntryOnNodes(followers, index, "acknowledged")
@@ -86,7 +88,7 @@ func TestCopyAndOnePeerPassTheTermOfAnAbsentCandidate(t *testing.T) {
 
 // The forked replica has acknowledged entries before the fork, which the stale one lacks.
 func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
-	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c := &forkedCluster{testCluster: startCluster(t, 3, rafthost.Options{})}
 	c.intact, c.majority = c.waitForLeader(c.nodes)
 	rolledBack, stale := c.majority[0], c.majority[1]
 	c.RunFor(time.Second)
@@ -101,9 +103,9 @@ func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
 	}
 	require.NoError(t, c.restartNode(rolledBack, oldDisk))
 	c.restartNodes(stale)
-	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().isRaftLeader })
+	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().IsRaftLeader() })
 	c.restartNodes(c.intact)
-	c.waitUntil("the fork is found", func() bool { return c.intact.getGroup() != nil && c.intact.getGroup().forkDetector.isForked })
+	c.waitUntil("the fork is found", func() bool { return c.intact.getGroup() != nil && c.intact.getGroup().IsForked() })
 	rolledBack.Crash()
 	c.Filter = nil
 	require.False(t, c.RunUntil(30*time.Second, func() bool { return slices.ContainsFunc(c.nodes, (*testNode).isLeader) }),
@@ -114,7 +116,7 @@ func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
 }
 
 func TestDatabaseIsReopenedAgainIfItsOnlySourceIsStale(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
 	victim, stale := followers[0], followers[1]
 	c.isolateNode(stale)
 	c.commitValues(leader, 70)
@@ -144,10 +146,10 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 	witnesses[0] = &testNode{id: 7}
 	c.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6, 7}} }
 	require.NoError(t, c.restartNode(witnesses[0], vfs.NewCrashableMem()))
-	witnesses[0].host.options.GetWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6}} }
+	witnesses[0].getWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6}} }
 	c.waitUntil("the disk is verified", func() bool { return witnesses[0].host.GetDisk() != 0 })
-	require.True(t, witnesses[0].host.suspicion.LacksMarks)
-	witnesses[0].host.options.GetWitnesses = c.options.GetWitnesses
+	require.True(t, witnesses[0].getRollbackState().LacksMarks)
+	witnesses[0].getWitnesses = c.options.GetWitnesses
 	c.RunFor(time.Second)
 	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
 	c.waitForLeader(c.nodes)
@@ -176,7 +178,7 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 
 			c.options.GetWitnesses = func() witness.Members { return changed }
 			added.Run(func() {
-				added.host.suspicion.noteCreatedReplica(raftstore.ReplicaRecord{Shard: domain.CatalogShard}, false)
+				added.getRollbackState().NoteCreatedReplica(raftstore.ReplicaRecord{Shard: domain.CatalogShard}, false)
 			})
 			c.RunFor(time.Second)
 			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
@@ -207,15 +209,15 @@ func TestForkedReplicaIsRebuiltFromALeaderThatNeedsIt(t *testing.T) {
 
 // The first crash keeps both names of the marker's rename, and the second interrupts the next start.
 func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
-	c := startCluster(t, 1, Options{})
+	c := startCluster(t, 1, rafthost.Options{})
 	node, _ := c.waitForLeader(c.nodes)
 	node.Crash()
-	detector := &node.host.store.CopyDetector
+	detector := &node.getStore().CopyDetector
 	require.NoError(t, node.disk.Link(detector.GetMarkerPath(detector.MarkerName), detector.GetMarkerPath("0")))
 	require.NoError(t, raftstore.SyncTree(node.disk, detector.StorePath))
 	c.restartNodes(node)
 	var disks []*vfs.MemFS
-	detector = &node.host.store.CopyDetector
+	detector = &node.getStore().CopyDetector
 	detector.FS = errorfs.Wrap(detector.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
 		disks = append(disks, node.copyDisk())
 		return nil
@@ -224,6 +226,6 @@ func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
 	require.NotEmpty(t, disks)
 	for _, disk := range disks {
 		require.NoError(t, c.restartNode(node, disk))
-		require.False(t, node.host.suspicion.hasSuspectReplicas())
+		require.False(t, node.getRollbackState().HasSuspectReplicas())
 	}
 }

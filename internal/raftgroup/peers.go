@@ -98,7 +98,7 @@ func (s *peerSet) areAllVotersActive() bool {
 func (s *peerSet) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
 	const maxLagEntries = 64
 	requiredIndex := s.core.applied.Index
-	if tickCount := min(int(2*s.loop.GetPath(id.GetNode()).RoundTrip/tickInterval), len(s.appliedIndexes)-1); tickCount > 0 {
+	if tickCount := min(int(2*s.loop.GetPath(id.GetNode()).RoundTrip/TickInterval), len(s.appliedIndexes)-1); tickCount > 0 {
 		requiredIndex = cmp.Or(s.appliedIndexes[tickCount], requiredIndex)
 	}
 	return s.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= requiredIndex

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -8,11 +8,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 func TestDistantFollowerIsCaughtUpUnderLoad(t *testing.T) {
 	const roundTrip = 300 * time.Millisecond
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.GetExtraDelay = func(from, _ domain.NodeID, _ wire.Message) time.Duration {
 		return map[domain.NodeID]time.Duration{followers[0].id: roundTrip}[from]
@@ -22,7 +23,7 @@ func TestDistantFollowerIsCaughtUpUnderLoad(t *testing.T) {
 		c.RunFor(2 * time.Millisecond)
 	}
 	leader.Loop.GetPath(followers[0].id).RoundTrip = roundTrip // No prober runs here.
-	for _, replica := range leader.getGroup().reconfigurer.buildGroupReply().Replicas {
+	for _, replica := range leader.getGroup().ListMembers() {
 		require.True(t, replica.IsCaughtUp)
 	}
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -13,13 +13,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
-func (n *testNode) getGeneration() uint64 { return n.host.store.FindReplica(testShard).Generation }
+func (n *testNode) getGeneration() uint64 { return n.getStore().FindReplica(testShard).Generation }
 
 // newOptionsWithoutCompactions keeps Pebble from replacing the file that a test has selected.
 func newOptionsWithoutCompactions(domain.ShardID) *engine.Options {
@@ -41,7 +42,7 @@ func TestUnreadableFileCostsOnlyItsDatabase(t *testing.T) {
 			for _, isInodeDamaged := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%s/inode=%t", pattern, name, isInodeDamaged), func(t *testing.T) {
 					t.Parallel()
-					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
+					c, victim, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
 					if name == "snapshot" {
 						c.isolateNode(others[0])
 					}
@@ -74,7 +75,7 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 				continue // A running replica reads no applied entry.
 			}
 			t.Run(fmt.Sprintf("%s/starting=%t", name, isStarting), func(t *testing.T) {
-				c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
+				c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 				c.commitValues(leader, 5)
 				expected := leader.readState(t)
 				for _, node := range c.nodes {
@@ -100,7 +101,7 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 }
 
 func TestDatabaseWithIntermittentReadErrorsIsReplaced(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 	victim := followers[0]
 	path := victim.findDatabaseFile(t, "*.sst")
 	for expectedGeneration := range uint64(2) {
@@ -116,7 +117,7 @@ func TestDatabaseWithIntermittentReadErrorsIsReplaced(t *testing.T) {
 func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 	for failedIndex, hasFailed := int64(1), true; hasFailed; failedIndex++ {
 		isPassed := t.Run(fmt.Sprint(failedIndex), func(t *testing.T) {
-			c, node, _ := startFilledCluster(t, 1, Options{ScrubInterval: 20 * time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
+			c, node, _ := startFilledCluster(t, 1, rafthost.Options{ScrubInterval: 20 * time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 			require.NoError(t, c.restartNode(node, node.copyDisk()))
 			var readCount atomic.Int64
 			node.readFaults.FailReads(func(operation errorfs.Op) bool {
@@ -142,15 +143,15 @@ func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 // The open of a rebuild can outlast the deletion of its replica, and then finds no log.
 func TestMissingLogOfARetiredDatabaseCostsNoDisk(t *testing.T) {
 	for _, isRetired := range []bool{false, true} {
-		c, _, followers := startFilledCluster(t, 3, Options{})
+		c, _, followers := startFilledCluster(t, 3, rafthost.Options{})
 		victim := followers[0]
 		victim.Run(func() {
-			databases, opened := victim.host.store, &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: testShard + 1}}
+			databases, opened := victim.getStore(), &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: testShard + 1}}
 			databases.UseDatabase(opened, func() error { return raftstore.ErrLogRolledBack }, func(err error) { require.ErrorIs(t, err, raftstore.ErrLogRolledBack) })
 			if isRetired {
 				databases.RetireDatabase(opened, raftstore.Retention{})
 			}
 		})
-		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return victim.host.diskFailure != nil }))
+		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return victim.host.GetGroupSet().HasDiskFailed() }))
 	}
 }

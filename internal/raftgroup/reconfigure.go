@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/membership"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
 
@@ -32,7 +33,7 @@ type reconfigurer struct {
 	requestedVersion uint64
 }
 
-func (s *groupSet) registerAdminHandlers() {
+func (s *Set) registerAdminHandlers() {
 	eventloop.Handle(s.loop, s.handleLeaderRequest)
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
 		if group := s.FindGroup(request.Shard); group != nil && !group.isStopped {
@@ -80,23 +81,23 @@ func (r *reconfigurer) buildGroupReply() *wire.GroupReply {
 // reconfigure starts the next change toward request.Voters, and reports whether the group has
 // reached them and no longer needs any other replica. Raft may turn a change into a no-op; the next
 // request repeats it.
-func (r *reconfigurer) reconfigure(request *wire.ReconfigureRequest, members membership) bool {
+func (r *reconfigurer) reconfigure(request *wire.ReconfigureRequest, members membership.Members) bool {
 	r.requestedVersion = max(r.requestedVersion, r.core.applied.ConfigurationVersion, request.Version)
 	if request.Version < r.requestedVersion || r.pendingChangeIndex > r.core.applied.Index || len(request.Voters) == 0 {
 		return false
 	}
-	change, context := members.planChange(request.Voters, r.core.ID), binary.AppendUvarint(nil, request.Version)
-	proposal := change.encodeChange(context)
+	change, context := members.PlanChange(request.Voters, r.core.ID), binary.AppendUvarint(nil, request.Version)
+	proposal := change.EncodeChange(context)
 	if r.core.applied.Predecessor != 0 {
-		change.id, proposal = r.core.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
+		change.ID, proposal = r.core.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
 	}
 	switch {
 	case r.wouldRemoveDisputedVoter(request.Voters):
-	case change.id == r.core.ID:
+	case change.ID == r.core.ID:
 		r.transferLeadership(0)
-	case change.id != 0:
+	case change.ID != 0:
 		r.pendingChangeIndex, _ = r.core.appendEntry(func() error { return r.core.raft.ProposeConfChange(proposal) })
-	case !members.hasExactVoters(request.Voters):
+	case !members.HasExactVoters(request.Voters):
 	case r.barrierIndex == 0 || r.barrierIndex != r.pendingChangeIndex:
 		r.barrierIndex, _ = r.core.appendEntry(func() error { return r.core.raft.Propose(nil) })
 		r.pendingChangeIndex = r.barrierIndex

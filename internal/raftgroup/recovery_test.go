@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -23,7 +25,7 @@ func (testMachine) HasStoredSpans() bool           { return false }
 // recoverWithPowerLoss replaces a group of one replica, and cuts the power after eventCount events. It checks
 // that the group's last entry is in the successor or else preserved, and reports whether the recovery had ended before.
 func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded bool) {
-	c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
+	c := startCluster(t, 1, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
 	node, _ := c.waitForLeader(c.nodes)
 	key, founder := fmt.Appendf(nil, "%010d", c.commitEntry(node, []byte("last"))), domain.NewReplicaID(2, node.id)
 	state := &cluster.State{
@@ -35,8 +37,8 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	}
 	hasEnded := func() bool {
 		group := node.host.FindGroup(successorShard)
-		names, _ := node.host.store.Files.ListNames(node.host.store.Files.GetStorePath(""), raftstore.ReplicaPrefix)
-		return group != nil && group.IsLeader() && len(node.host.store.ListReplicas()) == 1 && len(names) == 1
+		names, _ := node.getStore().Files.ListNames(node.getStore().Files.GetStorePath(""), raftstore.ReplicaPrefix)
+		return group != nil && group.IsLeader() && len(node.getStore().ListReplicas()) == 1 && len(names) == 1
 	}
 	node.Run(func() { node.host.Reconcile(state) })
 	require.Nil(t, node.getGroup(), "a replaced replica must stop at once")
@@ -49,8 +51,8 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	node.Run(func() { node.host.Reconcile(state) })
 	c.waitUntil("the recovery has ended", hasEnded)
 
-	db := node.host.FindGroup(successorShard).database.DB
-	forks, err := node.host.store.Files.ListNames(testDirectory, forkPrefix)
+	db := node.host.FindGroup(successorShard).GetDatabase().DB
+	forks, err := node.getStore().Files.ListNames(testDirectory, forkPrefix)
 	require.NoError(t, err)
 	require.Equal(t, isSource, len(forks) == 0)
 	if !isSource {
@@ -76,7 +78,7 @@ func TestRecoverySurvivesAPowerLossAtEveryStep(t *testing.T) {
 }
 
 func TestReplacedReplicaStaysUntilTheSuccessorHasData(t *testing.T) {
-	c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
+	c := startCluster(t, 1, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("not in the source"))
 	lostNode := node.id + 1
@@ -85,13 +87,13 @@ func TestReplacedReplicaStaysUntilTheSuccessorHasData(t *testing.T) {
 		Shards: []cluster.Shard{{ID: successorShard, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(3, lostNode)}}}},
 	}
 	node.Run(func() { node.host.Reconcile(state) })
-	c.RunFor(5 * deletionQueryTimeout)
-	require.NotNil(t, node.host.store.FindReplica(testShard))
+	c.RunFor(5 * raftgroup.DeletionQueryTimeout)
+	require.NotNil(t, node.getStore().FindReplica(testShard))
 }
 
 func TestSourceWithLaterEntriesFoundsTheSuccessorOnlyAlone(t *testing.T) {
 	for _, hasOtherHolder := range []bool{false, true} {
-		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
+		c := startCluster(t, 1, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil }})
 		node, _ := c.waitForLeader(c.nodes)
 		selected := node.getGroup().DescribeLog()
 		c.commitEntry(node, []byte("after the selection"))
@@ -112,7 +114,7 @@ func TestSourceWithLaterEntriesFoundsTheSuccessorOnlyAlone(t *testing.T) {
 }
 
 func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
-	c, node, _ := startFilledCluster(t, 1, Options{
+	c, node, _ := startFilledCluster(t, 1, rafthost.Options{
 		ScrubInterval: noScrub, OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) { return testMachine{}, nil },
 	})
 	c.commitEntry(node, []byte("the only copy"))
@@ -120,8 +122,8 @@ func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
 	node.Run(func() {
 		node.host.Reconcile(&cluster.State{Version: 1, Recoveries: []cluster.Recovery{{Shard: testShard}}})
 	})
-	c.waitUntil("the replica has left the store", func() bool { return len(node.host.store.ListReplicas()) == 0 })
-	forks, err := node.host.store.Files.ListNames(testDirectory, forkPrefix)
+	c.waitUntil("the replica has left the store", func() bool { return len(node.getStore().ListReplicas()) == 0 })
+	forks, err := node.getStore().Files.ListNames(testDirectory, forkPrefix)
 	require.NoError(t, err)
 	require.Len(t, forks, 1)
 	file, err := node.disk.Open(node.disk.PathJoin(testDirectory, forks[0], "log-entries"))

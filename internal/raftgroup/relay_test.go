@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -10,14 +10,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 // The leader has direct links to a majority of the nodes, so it keeps its term. One of those has lost its replica.
 func TestLeaderThatCommitsThroughARelayGetsConfirmations(t *testing.T) {
-	c := startCluster(t, 5, Options{})
+	c := startCluster(t, 5, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	stopped, relay, cutNodes := followers[0], followers[1], []domain.NodeID{followers[2].id, followers[3].id}
-	stopped.Run(stopped.getGroup().stop)
+	stopped.Run(stopped.getGroup().Stop)
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
 		return (from != leader.id || !slices.Contains(cutNodes, to)) && (to != leader.id || !slices.Contains(cutNodes, from))
 	}
@@ -45,7 +47,7 @@ func TestLeaderThatNeedsItsRelaysIsReplaced(t *testing.T) {
 	for name, isTransferred := range map[string]bool{"by itself": false, "on request": true} {
 		t.Run(name, func(t *testing.T) {
 			const relayID, roundTrip = 9, 2 * time.Second
-			c := startCluster(t, 3, Options{})
+			c := startCluster(t, 3, rafthost.Options{})
 			c.StartNode(relayID)
 			leader, followers := c.waitForLeader(c.nodes)
 			c.RunFor(time.Second)
@@ -58,7 +60,7 @@ func TestLeaderThatNeedsItsRelaysIsReplaced(t *testing.T) {
 			}
 			if isTransferred {
 				slow.Loop.GetPeer(leader.id).Direct.RoundTrip = 0
-				leader.Run(func() { require.True(t, leader.getGroup().transferrer.transferLeadership(cut.id)) })
+				leader.Run(func() { require.True(t, leader.getGroup().TransferLeadership(cut.id)) })
 			}
 			c.waitForLeader(followers)
 		})
@@ -67,7 +69,7 @@ func TestLeaderThatNeedsItsRelaysIsReplaced(t *testing.T) {
 
 // The followers hear the leader without delay, so none of them would campaign.
 func TestLeaderWithoutDirectLinksToAMajorityTransfers(t *testing.T) {
-	c := startCluster(t, 4, Options{})
+	c := startCluster(t, 4, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	relay := followers[0]
@@ -78,18 +80,18 @@ func TestLeaderWithoutDirectLinksToAMajorityTransfers(t *testing.T) {
 		}
 	}
 	hasSuccessor := func() bool { return !leader.getGroup().IsLeader() }
-	require.False(t, c.RunUntil(transferDelay, hasSuccessor))
-	require.True(t, c.RunUntil(leaderTimeout, hasSuccessor))
+	require.False(t, c.RunUntil(raftgroup.TransferDelay, hasSuccessor))
+	require.True(t, c.RunUntil(raftgroup.LeaderTimeout, hasSuccessor))
 	successor, _ := c.waitForLeader(followers)
 	c.commitEntry(successor, []byte("transferred"))
 }
 
 // The heartbeats arrive, but the leader would hear a report only after seconds from one follower, and never from the other.
 func TestFollowersReplaceADistantLeader(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
 	followers[0].Loop.GetPeer(leader.id).Direct.RoundTrip = 5 * time.Second
 	followers[1].Loop.GetPeer(leader.id).Direct.Silence = time.Second
-	require.True(t, c.RunUntil(ignoreDelay+2*leaderTimeout, func() bool { return followers[0].getGroup().IsLeader() || followers[1].getGroup().IsLeader() }))
+	require.True(t, c.RunUntil(raftgroup.IgnoreDelay+2*raftgroup.LeaderTimeout, func() bool { return followers[0].getGroup().IsLeader() || followers[1].getGroup().IsLeader() }))
 }

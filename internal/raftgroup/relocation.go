@@ -18,7 +18,7 @@ const maxRelocatedBytes = 32 << 20
 // disk. The log retires its segments in order, so one old entry would retain the writes of all other
 // replicas. The relocator writes such entries again, at the end of the log.
 type relocator struct {
-	set *groupSet
+	set *Set
 	// isActive forbids any other truncation, since the log refuses an append before its base.
 	isActive bool
 }
@@ -46,7 +46,7 @@ func (r *relocator) readStalledEntries(record raftstore.ReplicaRecord) []*raftpb
 	s := r.set
 	group := s.FindGroup(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
-	canArchive := s.owner.isDiskVerified() && s.rebuilder.GetState(record.Shard) == integrity.RebuildFetching
+	canArchive := s.owner.IsDiskVerified() && s.rebuilder.GetState(record.Shard) == integrity.RebuildFetching
 	oldIndex := s.store.GetLog().GetRetentionIndex(record.ID, s.store.GetLaggingLogBytes())
 	// An entry that is known to be committed is released once it has been applied.
 	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())

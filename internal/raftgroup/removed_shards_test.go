@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"testing"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -16,7 +17,7 @@ import (
 // The peers return to snapshots, elect another leader of the same term, write a longer log, and remove the shard.
 func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testing.T) {
 	hasSpans := false
-	c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
+	c := startCluster(t, 3, rafthost.Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (raftstore.DetachedMachine, error) {
 		return spanMachine{hasSpans: hasSpans}, nil
 	}})
 	peers, holder := c.nodes[:2], c.nodes[2]
@@ -30,7 +31,7 @@ func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testin
 	}
 	removeShard := func(node *testNode) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-		c.waitUntil("the replica is deleted", func() bool { return len(node.host.store.ListReplicas()) == 0 })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.getStore().ListReplicas()) == 0 })
 	}
 	commitEntries(c.nodes, "common")
 	crashNodes(c.nodes...)
@@ -51,7 +52,7 @@ func TestForkedReplicaOfARemovedShardIsKeptAlthoughItsPeersWereDrained(t *testin
 	c.RunFor(time.Second)
 	removeShard(holder)
 	c.RunFor(testTimeout)
-	names, err := holder.host.store.Files.ListNames(testDirectory, "removed-shard-")
+	names, err := holder.getStore().Files.ListNames(testDirectory, "removed-shard-")
 	require.NoError(t, err)
 	require.Len(t, names, 1)
 }

@@ -23,14 +23,14 @@ func (l RequiredLogs) ForbidElections(shard domain.ShardID) {
 	l[shard] = wire.ReplicaLog{LastTerm: math.MaxUint64}
 }
 
-// storeRequiredLogs adds logs to the next log write of store.
-func storeRequiredLogs(store *raftstore.Store, logs RequiredLogs) {
+// StoreRequiredLogs adds logs to the next log write of store.
+func StoreRequiredLogs(store *raftstore.Store, logs RequiredLogs) {
 	encoded, _ := json.Marshal(logs) // numbers always encode
 	store.AddValue(requiredLogsKey, encoded)
 }
 
-// readRequiredLogs returns the durable requirements of store.
-func readRequiredLogs(store *raftstore.Store) (logs RequiredLogs, err error) {
+// ReadRequiredLogs returns the durable requirements of store.
+func ReadRequiredLogs(store *raftstore.Store) (logs RequiredLogs, err error) {
 	if data := store.GetValue(requiredLogsKey); data != nil {
 		err = json.Unmarshal(data, &logs)
 	}
@@ -38,15 +38,15 @@ func readRequiredLogs(store *raftstore.Store) (logs RequiredLogs, err error) {
 }
 
 func (g *Group) hasRequiredLog() bool {
-	logs, err := readRequiredLogs(g.store)
+	logs, err := ReadRequiredLogs(g.store)
 	return err == nil && wire.CompareLogs(g.store.DescribeLog(g.ID, nil), logs[g.Shard]) >= 0
 }
 
 // isSuspectWithRequiredLog reports whether the log ends at its requirement, and the replica cannot campaign before all voters have answered.
 func (g *Group) isSuspectWithRequiredLog() bool {
-	logs, _ := readRequiredLogs(g.store) // hasRequiredLog handles the error.
+	logs, _ := ReadRequiredLogs(g.store) // hasRequiredLog handles the error.
 	required, isRequired := logs[g.Shard]
-	return isRequired && g.guardDriver.getVoteGuard().isWaiting() && wire.CompareLogs(g.store.DescribeLog(g.ID, nil), required) == 0
+	return isRequired && g.guardDriver.getVoteGuard().IsWaiting() && wire.CompareLogs(g.store.DescribeLog(g.ID, nil), required) == 0
 }
 
 // checkRequiredLog reports whether the replica may receive message. Without its required log it wins no pre-vote.

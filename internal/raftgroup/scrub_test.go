@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -39,7 +40,7 @@ func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+			c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 			damageDatabase(t, followers[0])
 			c.requireRepaired(followers[0], cluster.AlarmDamaged, leader, followers[1])
 		})
@@ -47,7 +48,7 @@ func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
 }
 
 func TestFlushIntoAMissingDirectoryStartsARebuild(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
 	victim, flushed := followers[0], make(chan error, 1)
 	require.NoError(t, victim.disk.RemoveAll(path.Dir(victim.findDatabaseFile(t, "MANIFEST-*"))))
 	go func() { flushed <- victim.getGroup().GetDatabase().DB.Flush() }()

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -11,13 +11,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
 // startClusterWithLaggingNode returns an isolated follower that needs a snapshot of about 40 chunks to reach index.
 func startClusterWithLaggingNode(t *testing.T) (c *testCluster, lagging *testNode, index uint64) {
-	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 1})
+	c = startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 1})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	for range 40 {
@@ -86,7 +88,7 @@ func TestSnapshotConvergesIfItsWritesExceedTheFreeSpace(t *testing.T) {
 }
 
 func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	c.commitRandomBytes(leader, 1<<20)
@@ -97,7 +99,7 @@ func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
 	for range 400 { // A snapshot takes 10 s, in which other shards write 4 MiB to the log.
 		leader.Run(func() { leader.host.SetValue("filler", make([]byte, 20<<10), nil) })
 		index = c.commitEntry(leader, []byte("x"))
-		c.RunFor(tickInterval)
+		c.RunFor(raftgroup.TickInterval)
 	}
 	if appliedIndex := followers[0].getGroup().GetAppliedIndex(); appliedIndex+5 < index {
 		return fmt.Errorf("the follower at index %d has not caught up with index %d", appliedIndex, index)
@@ -107,7 +109,7 @@ func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
 
 // startRepeatedSnapshot returns a follower whose snapshot takes 10 s, and a leader that has space for about 3 s of writeEntries.
 func startRepeatedSnapshot(t *testing.T) (c *testCluster, leader, follower *testNode, writeEntries func(time.Duration) (delayCount int)) {
-	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
+	c = startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	c.commitRandomBytes(leader, 1<<20)
@@ -115,13 +117,13 @@ func startRepeatedSnapshot(t *testing.T) (c *testCluster, leader, follower *test
 	getFreeBytes := leader.setFreeBytes(4 << 20)
 	c.Filter = nil
 	return c, leader, followers[0], func(duration time.Duration) (delayCount int) {
-		for range duration / tickInterval {
+		for range duration / raftgroup.TickInterval {
 			if leader.getGroup().ShouldDelayWrites(false) {
 				delayCount++
 			} else {
 				c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
 			}
-			c.RunFor(tickInterval)
+			c.RunFor(raftgroup.TickInterval)
 			require.Positive(t, getFreeBytes())
 		}
 		return delayCount
@@ -133,9 +135,9 @@ func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
 	require.Positive(t, writeEntries(25*time.Second))
 	require.Greater(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
 	require.Zero(t, writeEntries(2*time.Second))
-	c.RunFor(tickInterval)
+	c.RunFor(raftgroup.TickInterval)
 	require.Equal(t, leader.readState(t), follower.readState(t))
-	_, err := leader.disk.Stat(leader.getGroup().truncator.retained.Path)
+	_, err := leader.disk.Stat(leader.getGroup().GetRetainedLog().Path)
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
@@ -143,9 +145,9 @@ func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
 func TestSnapshotConvergesAfterAnotherFileHasTakenTheSpaceOfItsLog(t *testing.T) {
 	const filePath = testDirectory + "/output"
 	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
-	retained := leader.getGroup().truncator.retained
+	retained := leader.getGroup().GetRetainedLog()
 	for retained.GetSize() < 800<<10 {
-		writeEntries(tickInterval)
+		writeEntries(raftgroup.TickInterval)
 		require.Less(t, c.GetTime(), time.Minute)
 	}
 	require.NoError(t, world.EditFile(leader.disk, filePath, func([]byte) []byte { return make([]byte, 1500<<10) }))
@@ -164,7 +166,7 @@ func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
 	follower.WorkStallRate = 1
 	writeEntries(snapshot.TransferTimeout + snapshot.KeepaliveInterval + 2*maintenanceInterval)
 	require.Zero(t, writeEntries(5*time.Second))
-	require.False(t, leader.getGroup().truncator.retained.HasCopy())
+	require.False(t, leader.getGroup().GetRetainedLog().HasCopy())
 }
 
 // The entries of moves, imports and range deletes bypass ShouldDelayWrites.
@@ -177,9 +179,9 @@ func TestKnownIssueUndelayedEntriesCostAFurtherSnapshot(t *testing.T) {
 		}
 		return true
 	}
-	for range 30 * time.Second / tickInterval {
+	for range 30 * time.Second / raftgroup.TickInterval {
 		c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
-		c.RunFor(tickInterval)
+		c.RunFor(raftgroup.TickInterval)
 	}
 	var violation error
 	if len(transfers) > 2 {

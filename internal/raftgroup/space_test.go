@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -14,6 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -54,7 +56,7 @@ func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
 }
 
 func (n *testNode) isWaitingForSpace() bool {
-	return n.host.store.Alarms.IsActive(testShard, cluster.AlarmNoSpace)
+	return n.getStore().Alarms.IsActive(testShard, cluster.AlarmNoSpace)
 }
 
 // commitRandomBytes takes a tick for each entry of 64 KiB.
@@ -66,14 +68,14 @@ func (c *testCluster) commitRandomBytes(leader *testNode, byteCount int) (index 
 		}
 		data[0] = 'x' // The first byte of an entry is its format version.
 		index = c.commitEntry(leader, data)
-		c.RunFor(tickInterval)
+		c.RunFor(raftgroup.TickInterval)
 	}
 	return index
 }
 
 // startClusterWithOutdatedNode returns an isolated follower that has 3 MiB of the leader's 4 MiB, and needs a snapshot to reach index.
 func startClusterWithOutdatedNode(t *testing.T) (c *testCluster, outdated, other *testNode, index uint64) {
-	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10})
+	c = startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 3<<20)
 	c.isolateNode(followers[0])
@@ -107,7 +109,7 @@ func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
 	c, outdated, other, index := startClusterWithOutdatedNode(t)
 	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().GetDatabase()
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
-		_, isQuery := message.(*deletionQuery)
+		_, isQuery := message.(*raftgroup.DeletionQuery)
 		return !isQuery || to != other.id
 	}
 	require.False(t, c.RunUntil(testTimeout, oldDatabase.IsRetired))
@@ -120,7 +122,7 @@ func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
 }
 
 func TestFullNodeDeletesADatabaseOnlyIfTheLeadersIsSmaller(t *testing.T) {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 1<<20)
 	c.RunFor(5 * maintenanceInterval)
@@ -140,7 +142,7 @@ func TestFullNodeDeletesADatabaseOnlyIfTheLeadersIsSmaller(t *testing.T) {
 }
 
 func TestSilentReplicaDoesNotCountAsFreeSpace(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].setFreeBytes(1 << 20)
 	c.RunFor(2 * maintenanceInterval)
@@ -153,7 +155,7 @@ func TestSilentReplicaDoesNotCountAsFreeSpace(t *testing.T) {
 }
 
 func TestFailedMeasurementDoesNotCountAsFreeSpace(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	node := c.nodes[0]
 	node.getDiskUsage.Store(new(func() (vfs.DiskUsage, error) { return vfs.DiskUsage{}, errors.New("injected failure") }))
 	c.waitUntil("the node is near full", node.host.IsNearFull)
@@ -162,7 +164,7 @@ func TestFailedMeasurementDoesNotCountAsFreeSpace(t *testing.T) {
 }
 
 func TestGroupContinuesWithoutAReplicaThatIsOutOfSpace(t *testing.T) {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10})
 	victim, others := c.waitForLeader(c.nodes)
 	getFreeBytes := victim.setFreeBytes(640 << 10)
 	leader, _ := c.waitForLeader(others)
@@ -177,10 +179,10 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 	const maxLogBytes = 1 << 20
 	for _, hasLeader := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_leader=", hasLeader), func(t *testing.T) {
-			c := startCluster(t, 3, Options{MaxLogBytes: maxLogBytes})
+			c := startCluster(t, 3, rafthost.Options{MaxLogBytes: maxLogBytes})
 			victim, followers := c.waitForLeader(c.nodes)
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-				encoded, isRaft := message.(*raftMessage)
+				encoded, isRaft := message.(*raftgroup.RaftMessage)
 				return hasLeader && (!isRaft || len(encoded.Entries) == 0)
 			}
 			c.proposeEntry(victim, make([]byte, maxLogBytes))
@@ -188,7 +190,7 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 			for range 20 { // The records stand for the writes of other shards.
 				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.host.store.GetLog().GetSize(), int64((raftstore.LaggingLogFactor+5)*maxLogBytes))
+				require.Less(t, victim.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+5)*maxLogBytes))
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)
@@ -197,7 +199,7 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 }
 
 func TestReplicaThatIsOutOfSpaceReceivesNoBacklogThatExceedsItsSpace(t *testing.T) {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 30})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 30})
 	leader, followers := c.waitForLeader(c.nodes)
 	getFreeBytes := followers[0].setFreeBytes(400 << 10)
 	c.RunFor(2 * maintenanceInterval)
@@ -213,7 +215,7 @@ func TestReplicaThatIsOutOfSpaceReceivesNoBacklogThatExceedsItsSpace(t *testing.
 }
 
 func TestBacklogDoesNotTakeTheSpaceOfAReleasedBallast(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].setFreeBytes(400 << 10)
 	c.RunFor(2 * maintenanceInterval)
@@ -225,9 +227,9 @@ func TestBacklogDoesNotTakeTheSpaceOfAReleasedBallast(t *testing.T) {
 }
 
 func TestFollowerStoresNoMoreUnappliedEntriesThanItCanApply(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
-	getFreeBytes, budget := followers[0].setFreeBytes(2500<<10), followers[0].getGroup().applier.budget
+	getFreeBytes, budget := followers[0].setFreeBytes(2500<<10), followers[0].getGroup().GetApplyBudget()
 	c.RunFor(2 * maintenanceInterval)
 	require.True(t, budget.TryAcquireBytes(leader.Loop.Tuning.Replication.ApplyBytes, nil))
 	initialBytes := getFreeBytes()
@@ -237,7 +239,7 @@ func TestFollowerStoresNoMoreUnappliedEntriesThanItCanApply(t *testing.T) {
 }
 
 func TestCatchUpDoesNotOutrunTheMeasurements(t *testing.T) {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 30})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 30})
 	leader, followers := c.waitForLeader(c.nodes)
 	getFreeBytes := followers[0].setFreeBytes(4 << 20)
 	c.isolateNode(followers[0])
@@ -248,16 +250,16 @@ func TestCatchUpDoesNotOutrunTheMeasurements(t *testing.T) {
 
 func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	const backlogBytes = 2 << 20
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].setFreeBytes(4 << 20)
 	c.RunFor(2 * maintenanceInterval)
-	followers[0].host.store.Space.UnmeasuredBytes += smallDiskBytes
-	followers[0].host.store.Space.IsMeasuring = true
+	followers[0].getStore().Space.UnmeasuredBytes += smallDiskBytes
+	followers[0].getStore().Space.IsMeasuring = true
 	index := c.commitRandomBytes(leader, backlogBytes)
 	sentBytes := 0
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		if encoded, isRaft := message.(*raftMessage); isRaft {
+		if encoded, isRaft := message.(*raftgroup.RaftMessage); isRaft {
 			for _, entry := range encoded.Entries {
 				sentBytes += len(entry.Data)
 			}
@@ -267,14 +269,14 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	require.Less(t, followers[0].getGroup().GetAppliedIndex(), index)
-	c.Filter, followers[0].host.store.Space.IsMeasuring = nil, false
+	c.Filter, followers[0].getStore().Space.IsMeasuring = nil, false
 	followers[0].setFreeBytes(4 * smallDiskBytes)
 	c.waitUntilApplied(followers[0], index)
 }
 
 func TestStalledReplicaDoesNotFillADiskThatIsNearFull(t *testing.T) {
 	const maxLogBytes = 512 << 10
-	c := startCluster(t, 3, Options{MaxLogBytes: maxLogBytes})
+	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: maxLogBytes})
 	victim, _ := c.waitForLeader(c.nodes)
 	c.isolateNode(victim)
 	c.proposeEntry(victim, []byte("uncommitted"))
@@ -287,7 +289,7 @@ func TestStalledReplicaDoesNotFillADiskThatIsNearFull(t *testing.T) {
 }
 
 func TestReplicaAbandonsACompactionThatDoesNotFit(t *testing.T) {
-	c := startCluster(t, 3, Options{NewPebbleOptions: func(domain.ShardID) *engine.Options {
+	c := startCluster(t, 3, rafthost.Options{NewPebbleOptions: func(domain.ShardID) *engine.Options {
 		return &engine.Options{DisableAutomaticCompactions: true}
 	}})
 	leader, _ := c.waitForLeader(c.nodes)

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"errors"
@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
 func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t *testing.T) {
 	for _, isLegacy := range []bool{false, true} {
-		c := startCluster(t, 3, Options{})
+		c := startCluster(t, 3, rafthost.Options{})
 		leader, followers := c.waitForLeader(c.nodes)
 		lagging := followers[0]
 		c.waitUntilApplied(lagging, c.commitEntry(leader, []byte("received")))

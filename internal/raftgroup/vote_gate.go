@@ -16,8 +16,8 @@ type voteGate struct {
 	loop     *eventloop.Loop
 	core     *raftCore
 	attester attester
-	// diskMark is the disk's, and only read.
-	diskMark            *witness.DurableLSN
+	// durableLSN is the disk's, and only read.
+	durableLSN          *witness.DurableLSN
 	transmitRaftMessage func(*raftpb.Message)
 	extendElection      func(startTime time.Duration)
 
@@ -36,7 +36,7 @@ func (v *voteGate) withholdVote(message *raftpb.Message) bool {
 		return true
 	}
 	if len(v.withheld) == 0 || v.withheld[0].GetTerm() != message.GetTerm() {
-		v.withheld, v.mark, v.startTime = nil, *v.diskMark, v.loop.GetTime()
+		v.withheld, v.mark, v.startTime = nil, *v.durableLSN, v.loop.GetTime()
 	}
 	if !slices.ContainsFunc(v.withheld, func(other *raftpb.Message) bool { return other.GetTo() == message.GetTo() }) {
 		v.withheld = append(v.withheld, message)

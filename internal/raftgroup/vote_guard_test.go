@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"fmt"
@@ -13,7 +13,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/membership"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
@@ -41,12 +46,12 @@ func startCopiedCluster(t *testing.T) *copiedCluster {
 		_, isReport := message.(*witness.Report)
 		return !isReport
 	}
-	leader.disableAttestation()
+	leader.getGroup().DisableAttestation()
 	c.index = c.commitEntry(leader, []byte(unwitnessedEntry))
 	c.copied.Crash()
 	c.isolateNode(leader)
 	leader.forgetOtherDisks()
-	c.RunFor(tickInterval)
+	c.RunFor(raftgroup.TickInterval)
 	leader.Crash()
 	c.RunFor(time.Second)
 	c.Filter = nil
@@ -93,7 +98,7 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 			c.restartOnCopy(c.copied, c.copied.copyDisk())
 		},
 		"damaged last record": func(c *copiedCluster) {
-			log, err := wal.Open(c.oldDisk, c.copied.host.store.Files.GetStorePath(raftstore.LogName), c.options.WAL)
+			log, err := wal.Open(c.oldDisk, c.copied.getStore().Files.GetStorePath(raftstore.LogName), c.options.WAL)
 			require.NoError(c.t, err)
 			require.NoError(c.t, log.Write(wal.Batch{Values: map[string][]byte{wal.LostTailKey: []byte("damaged")}}))
 			require.NoError(c.t, log.Close())
@@ -108,16 +113,16 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 
 			// The holder answers, but cannot campaign.
 			c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
-				_, isRaft := message.(*raftMessage)
+				_, isRaft := message.(*raftgroup.RaftMessage)
 				return !isRaft || from != c.holder.id
 			}
 			c.restartNodes(c.holder)
 			c.requireNoLeader()
-			require.True(t, c.copied.getGroup().guardDriver.getVoteGuard().hasBounds)
+			require.True(t, c.copied.getGroup().HasVoteBounds())
 			c.Filter = nil
 			c.requireEntryOnAllReplicas()
 
-			c.RunFor(tickInterval)
+			c.RunFor(raftgroup.TickInterval)
 			c.holder.Crash()
 			c.restartNodes(c.copied, c.stale)
 			c.waitForLeader([]*testNode{c.copied, c.stale})
@@ -127,16 +132,16 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 
 // Status would otherwise allow the stop of another node.
 func TestWaitingReplicaIsInactiveToItsLeader(t *testing.T) {
-	c := startCluster(t, 3, Options{})
+	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	id := followers[0].getGroup().ID
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
-		_, isAnswer := message.(*positionReply)
+		_, isAnswer := message.(*rollback.PositionReply)
 		return !isAnswer
 	}
 	c.restartOnCopy(followers[0], followers[0].copyDisk())
 	c.RunFor(time.Second)
-	require.False(t, c.RunUntil(testTimeout, func() bool { return leader.getGroup().peers.isPeerActive(id) }))
+	require.False(t, c.RunUntil(testTimeout, func() bool { return leader.getGroup().IsPeerActive(id) }))
 	require.Equal(t, []domain.ShardID{testShard}, followers[0].host.ListWaitingShards())
 }
 
@@ -147,13 +152,13 @@ func TestWipedPeerDoesNotAnswerForItsFormerReplica(t *testing.T) {
 	require.NoError(t, c.restartNode(c.holder, vfs.NewCrashableMem()))
 	c.requireNoLeader()
 
-	c.options.AcceptedCopyID = c.copied.host.suspicion.ID
+	c.options.AcceptedCopyID = c.copied.getRollbackState().ID
 	c.restartNodes(c.copied)
 	c.waitForLeader([]*testNode{c.copied, c.stale})
 }
 
 func TestCopyCatchesUpFromAConfirmedLeaderWhileAPeerIsDown(t *testing.T) {
-	c := startCluster(t, 5, Options{})
+	c := startCluster(t, 5, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[0].Crash()
 	c.restartOnCopy(followers[1], followers[1].copyDisk())
@@ -185,8 +190,8 @@ func checkStartOnCopies(t *testing.T, version codec.Version, prepare func(c *tes
 }
 
 func (c *testCluster) commitMembershipChange(leader *testNode, id domain.ReplicaID, kind raftpb.ConfChangeType) (laterIndex uint64) {
-	group, change := leader.getGroup(), membershipChange{kind: kind, id: id}.encodeChange(nil)
-	leader.Run(func() { group.appendEntry(func() error { return group.raft.ProposeConfChange(change) }) })
+	group, change := leader.getGroup(), membership.Change{Kind: kind, ID: id}.EncodeChange(nil)
+	leader.Run(func() { group.ProposeChange(change) })
 	c.RunFor(time.Second)
 	return c.commitEntry(leader, []byte("after the change"))
 }
@@ -240,7 +245,7 @@ func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
 			rolledBack.Crash()
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 				report, isReport := message.(*witness.Report)
-				return !isReport || report.LSN.Disk != rolledBack.host.witness.GetOwnLSN().Disk
+				return !isReport || report.LSN.Disk != rolledBack.host.GetWitness().GetOwnLSN().Disk
 			}
 			c.restartNodes(witnesses[2])
 			c.waitUntil("the witness has the marks", func() bool { return !witnesses[1].host.IsSuspect() })
@@ -249,4 +254,19 @@ func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
 			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
 		})
 	}
+}
+
+func TestWrappedPositionQueryIsAnswered(t *testing.T) {
+	c := startCluster(t, 3, rafthost.Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	asker, answer := followers[0].getGroup(), wire.Message(nil)
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		require.IsNotType(t, &rollback.PositionReply{}, message)
+		return true
+	}
+	request := asker.WrapPositionQuery(leader.getGroup().ID)
+	followers[0].Loop.Call(leader.id, request, time.Second, func(message wire.Message, _ error) { answer = message })
+	c.RunFor(time.Second)
+	require.IsType(t, &snapshot.ChunkReply{}, answer)
+	require.True(t, raftgroup.UnwrapPositionReply(answer).(*rollback.PositionReply).IsConfirmedLeader)
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package raftgroup_test
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -25,7 +26,7 @@ func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
 
 // startCoordinators starts a group on the coordinators 1 to 3.
 func startCoordinators(t *testing.T) *testCluster {
-	c := startCluster(t, 3, Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
+	c := startCluster(t, 3, rafthost.Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{1, 2, 3}} }})
 	c.waitForLeader(c.nodes)
 	return c
 }

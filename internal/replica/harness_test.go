@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -137,8 +138,8 @@ func (c *testCluster) waitForLeader(nodes []*testNode) {
 	c.followers = slices.DeleteFunc(nodes, (*testNode).isLeader)
 }
 
-func (c *testCluster) startService(node *testNode) *raftgroup.Host {
-	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
+func (c *testCluster) startService(node *testNode) *rafthost.Host {
+	host, err := rafthost.NewHost(node.Loop, rafthost.Options{
 		FS: limitedDisk{node.disk, node}, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {

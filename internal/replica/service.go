@@ -29,6 +29,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -61,7 +62,7 @@ type Options struct {
 // Service serves the shard protocol for all replicas of a node.
 type Service struct {
 	loop       *eventloop.Loop
-	host       *raftgroup.Host
+	host       *rafthost.Host
 	view       *cluster.View
 	sequencer  *sequencer.Client
 	client     *shardclient.Client
@@ -83,7 +84,7 @@ type Service struct {
 }
 
 // NewService registers the shard protocol's handlers on loop.
-func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
+func NewService(loop *eventloop.Loop, host *rafthost.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
 	s.misses.triggerJobs, s.misses.isWarm = loop.NewTrigger(s.misses.startJobs), s.IsWarm
@@ -181,7 +182,7 @@ func handleOnReplica[M wire.ShardRequest](s *Service, handler func(*replica, eve
 	})
 }
 
-// NewMachine opens the state machine of one replica. It suits raftgroup.Options.NewMachine.
+// NewMachine opens the state machine of one replica. It suits rafthost.Options.NewMachine.
 func (s *Service) NewMachine(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
 	return openReplica(s, group, db, seed)
 }

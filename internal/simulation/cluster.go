@@ -43,7 +43,7 @@ type machine struct {
 	fileIdentity int
 	// bootRecord is that at the end of the last process.
 	bootRecord world.BootRecord
-	// acceptedCopyID is raftgroup.Options.AcceptedCopyID.
+	// acceptedCopyID is rafthost.Options.AcceptedCopyID.
 	acceptedCopyID string
 	// mayReplaceDisk is true while fs lacks writes that a witness may or may not know of.
 	mayReplaceDisk bool

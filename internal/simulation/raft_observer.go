@@ -27,7 +27,7 @@ type raftListener struct {
 	handleMessage func(sender *machine, message *raftpb.Message)
 }
 
-// newRaftObserver returns the raftgroup.Options.ObserveMessage of p.
+// newRaftObserver returns the rafthost.Options.ObserveMessage of p.
 func (s *simulation) newRaftObserver(p *process) func(*raftgroup.Group, *raftpb.Message) {
 	if s.raftHistories == nil {
 		s.raftHistories = map[raftGroupID]*oracle.RaftHistory{}

@@ -15,7 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
-// Host is the part of *raftgroup.Host that the catalog uses.
+// Host is the part of *rafthost.Host that the catalog uses.
 type Host interface {
 	sequencer.Disk
 	GetValue(key string) []byte
@@ -38,7 +38,7 @@ type Options struct {
 	Settings  cluster.Settings
 	// MaxVersion is the highest format version to whose activation the node agrees. Zero selects codec.MaxVersion.
 	MaxVersion codec.Version
-	// Host is the node's *raftgroup.Host, or a nil interface for a node without a disk.
+	// Host is the node's *rafthost.Host, or a nil interface for a node without a disk.
 	Host Host
 	// Sequencer is the node's sequencer client. A node with a disk needs it.
 	Sequencer *sequencer.Client

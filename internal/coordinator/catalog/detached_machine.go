@@ -6,7 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -42,7 +42,7 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 	return false, errors.Join(batch.Commit(), batch.Close())
 }
 
-func readMembership(disk *raftgroup.OfflineStore) (joined membershipRecord, err error) {
+func readMembership(disk *rafthost.OfflineStore) (joined membershipRecord, err error) {
 	if data := disk.GetValue(membershipKey); data != nil {
 		err = decodeVersioned(data, &joined)
 	}
@@ -50,19 +50,19 @@ func readMembership(disk *raftgroup.OfflineStore) (joined membershipRecord, err 
 }
 
 // ReadClusterID returns the cluster that disk belongs to, or zero.
-func ReadClusterID(disk *raftgroup.OfflineStore) (uint64, error) {
+func ReadClusterID(disk *rafthost.OfflineStore) (uint64, error) {
 	joined, err := readMembership(disk)
 	return joined.ClusterID, err
 }
 
 // ReadFormatVersion returns the highest format version that disk knows to be active, or zero.
-func ReadFormatVersion(disk *raftgroup.OfflineStore) (codec.Version, error) {
+func ReadFormatVersion(disk *rafthost.OfflineStore) (codec.Version, error) {
 	joined, err := readMembership(disk)
 	return joined.FormatVersion, err
 }
 
 // SetClusterID makes disk belong to the cluster id, in which version is active.
-func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version) {
+func SetClusterID(disk *rafthost.OfflineStore, id uint64, version codec.Version) {
 	disk.RaiseActiveVersion(version)
 	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
 	disk.SetValue(replacingClusterKey, nil)

@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -150,8 +151,8 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 	return node
 }
 
-func (c *testCluster) startHost(node *testNode) *raftgroup.Host {
-	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
+func (c *testCluster) startHost(node *testNode) *rafthost.Host {
+	host, err := rafthost.NewHost(node.Loop, rafthost.Options{
 		FS: node.fs, Directory: "/data", WAL: wal.Options{SegmentSize: 64 << 10}, BootRecord: &node.bootRecord,
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, _ []byte) (raftgroup.Machine, error) {
 			node.databases = append(node.databases, db)

@@ -69,7 +69,7 @@ type Options struct {
 	Catalog   Catalog
 	Shards    ShardClient
 	Sequencer Sequencer
-	// ListAbsentWitnesses is that of the node's raftgroup.Host.
+	// ListAbsentWitnesses is that of the node's rafthost.Host.
 	ListAbsentWitnesses func() []domain.NodeID
 	// DeadNodeTimeout is the silence after which a node's replicas are replaced.
 	DeadNodeTimeout time.Duration

@@ -16,7 +16,7 @@ const (
 	meanInterval = 100 * time.Millisecond
 )
 
-// Log is the part of *raftgroup.Host that a Meter uses.
+// Log is the part of *rafthost.Host that a Meter uses.
 type Log interface {
 	// GetLogWrites returns the durations of all finished log writes, and the age of the current one.
 	GetLogWrites() (finished measure.Histogram, currentAge time.Duration)

@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -28,7 +28,7 @@ var errDiskChanged = errors.New("the disk is being replaced")
 type Eraser struct {
 	loop     *eventloop.Loop
 	view     *cluster.View
-	host     *raftgroup.Host
+	host     *rafthost.Host
 	replicas *replica.Service
 
 	// requested has the highest value of each field in any request with a barrier. finished is its value at the start of the
@@ -41,7 +41,7 @@ type Eraser struct {
 }
 
 // StartEraser registers the handler of a Driver's requests on loop.
-func StartEraser(loop *eventloop.Loop, view *cluster.View, host *raftgroup.Host, replicas *replica.Service) {
+func StartEraser(loop *eventloop.Loop, view *cluster.View, host *rafthost.Host, replicas *replica.Service) {
 	e := &Eraser{loop: loop, view: view, host: host, replicas: replicas}
 	eventloop.Handle(loop, func(caller eventloop.Caller, request *nodeRequest) { loop.Reply(caller, e.handleRequest(*request)) })
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -18,7 +18,7 @@ func writeSequencer(w writer, client sequencer.Statistics) {
 	w.writeGauge("sequencer_known_revision", "Highest revision that the node has allocated or read.", float64(client.KnownRevision))
 }
 
-func writeHost(w writer, host *raftgroup.Statistics) {
+func writeHost(w writer, host *rafthost.Statistics) {
 	w.writeGauge("disk_verified", "Whether the disk has passed its check against other nodes and has not failed.", convertBool(host.IsVerified))
 	w.writeGauge("disk_capacity_bytes", "Size of the file system of the data directory.", float64(host.DiskBytes))
 	w.writeGauge("disk_available_bytes", "Free space of that file system.", float64(host.AvailableBytes))
@@ -38,7 +38,7 @@ func writeHost(w writer, host *raftgroup.Statistics) {
 	}
 }
 
-func writeScrub(w writer, host *raftgroup.Statistics) {
+func writeScrub(w writer, host *rafthost.Statistics) {
 	w.writeCounter("scrub_passes_total", "Complete passes of the scrub over the node's files.", host.Scrub.PassCount)
 	w.writeCounter("scrub_bytes_total", "Bytes of files that the scrub has verified.", host.Scrub.ByteCount)
 	w.writeCounter("scrub_matching_checksums_total", "Checksums of the node's replicas that matched those of a majority.", host.Scrub.ComparisonCount)

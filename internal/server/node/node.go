@@ -23,7 +23,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/server/erasure"
@@ -59,7 +59,7 @@ type Options struct {
 	AdjustPebbleOptions func(*engine.Options)
 
 	// The options of the components. Start sets the fields that connect them or are given above.
-	Replication raftgroup.Options
+	Replication rafthost.Options
 	Shard       replica.Options
 	Controller  controller.Options
 	Gateway     gateway.Options
@@ -73,7 +73,7 @@ type Node struct {
 	Sequencer *sequencer.Client
 	Shards    *shardclient.Client
 	// Host is nil for a node that is only a gateway.
-	Host *raftgroup.Host
+	Host *rafthost.Host
 	// Gateway, Deleter and Erasure are nil without the gateway role.
 	Gateway    *gateway.Gateway
 	Deleter    *rangedelete.Deleter

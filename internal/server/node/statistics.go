@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -19,7 +19,7 @@ type Statistics struct {
 	IsReady    bool
 	State      *cluster.State
 	Sequencer  sequencer.Statistics
-	Host       *raftgroup.Statistics
+	Host       *rafthost.Statistics
 	Shards     *replica.Statistics
 	Gateway    *gateway.Statistics
 	PointReads *pointread.Statistics

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/server/erasure"
@@ -35,7 +36,7 @@ func (n *Node) startStorage() (err error) {
 		result, err := n.Catalog.Execute(task, catalog.ReserveRevisions{}) // It changes nothing.
 		return result.Version, err
 	}
-	if n.Host, err = raftgroup.NewHost(n.Loop, hostOptions); err != nil {
+	if n.Host, err = rafthost.NewHost(n.Loop, hostOptions); err != nil {
 		return err
 	}
 	if stored := n.Host.GetValue(replica.KeyPrefixKey); stored != nil {

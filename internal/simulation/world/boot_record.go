@@ -6,7 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// BootRecord implements raftgroup.BootRecord for the last disk of a machine. An assignment copies it.
+// BootRecord implements witness.BootRecord for the last disk of a machine. An assignment copies it.
 type BootRecord struct {
 	bootCount int
 	disk      domain.DiskID
@@ -16,10 +16,10 @@ type BootRecord struct {
 // RestartMachine clears the record.
 func (r *BootRecord) RestartMachine() { *r = BootRecord{bootCount: r.bootCount + 1} }
 
-// GetBootID implements raftgroup.BootRecord.
+// GetBootID implements witness.BootRecord.
 func (r *BootRecord) GetBootID() string { return strconv.Itoa(r.bootCount) }
 
-// ReadSequence implements raftgroup.BootRecord.
+// ReadSequence implements witness.BootRecord.
 func (r *BootRecord) ReadSequence(disk domain.DiskID) uint64 {
 	if disk != r.disk {
 		return 0
@@ -27,7 +27,7 @@ func (r *BootRecord) ReadSequence(disk domain.DiskID) uint64 {
 	return r.sequence
 }
 
-// WriteSequence implements raftgroup.BootRecord.
+// WriteSequence implements witness.BootRecord.
 func (r *BootRecord) WriteSequence(disk domain.DiskID, sequence uint64) error {
 	r.disk, r.sequence = disk, sequence
 	return nil

@@ -27,7 +27,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
-	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -55,7 +55,7 @@ type Disk struct {
 	// KeyPrefix must be the cluster's.
 	KeyPrefix string
 	Random    *rand.Rand
-	// GetFileIdentity and BootRecord must be those of the node's raftgroup.Options.
+	// GetFileIdentity and BootRecord must be those of the node's rafthost.Options.
 	GetFileIdentity func(path, anchorPath string) (string, error)
 	BootRecord      witness.BootRecord
 	// Time is the wall clock of the node's machine.
@@ -105,8 +105,8 @@ type Replica struct {
 	replica.Summary
 }
 
-func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
-	store, err := raftgroup.OpenOfflineStore(d.Node, d.Random, raftgroup.Options{
+func (d Disk) useStore(use func(*rafthost.OfflineStore) error) error {
+	store, err := rafthost.OpenOfflineStore(d.Node, d.Random, rafthost.Options{
 		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity, BootRecord: d.BootRecord,
 		NewPebbleOptions: func(domain.ShardID) *engine.Options {
 			options := mvcc.NewPebbleOptions(nil)
@@ -146,7 +146,7 @@ func CheckDirectory(disk Disk) error {
 // InspectDisk changes no replica. It gives an empty directory its disk identity.
 func InspectDisk(disk Disk) (Report, error) {
 	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix, Time: disk.Time.UTC()}
-	err := disk.useStore(func(store *raftgroup.OfflineStore) error {
+	err := disk.useStore(func(store *rafthost.OfflineStore) error {
 		var clusterErr, plannedErr, replacingErr, recoveriesErr, versionErr error
 		report.FormatVersion, versionErr = catalog.ReadFormatVersion(store)
 		report.Disk, report.Sequence = store.GetDisk()
@@ -189,7 +189,7 @@ func (r *Report) addReplica(id domain.ShardID, log wire.ReplicaLog, hasLearner b
 }
 
 // readAppliedPlan returns nil if no plan was applied to the disk.
-func readAppliedPlan(store *raftgroup.OfflineStore) (applied *appliedPlan, err error) {
+func readAppliedPlan(store *rafthost.OfflineStore) (applied *appliedPlan, err error) {
 	if data := store.GetValue(appliedPlanKey); data != nil {
 		err = json.Unmarshal(data, &applied)
 	}
@@ -197,7 +197,7 @@ func readAppliedPlan(store *raftgroup.OfflineStore) (applied *appliedPlan, err e
 }
 
 // readLastActiveCluster ignores a plan that was applied to the disk after the node last ran.
-func readLastActiveCluster(store *raftgroup.OfflineStore) (uint64, error) {
+func readLastActiveCluster(store *rafthost.OfflineStore) (uint64, error) {
 	applied, err := readAppliedPlan(store)
 	if err != nil {
 		return 0, err
@@ -210,7 +210,7 @@ func readLastActiveCluster(store *raftgroup.OfflineStore) (uint64, error) {
 
 // ApplyPlan makes disk a member of the recovered cluster. It does nothing if the disk is one already.
 func ApplyPlan(disk Disk, plan *Plan) error {
-	return disk.useStore(func(store *raftgroup.OfflineStore) error {
+	return disk.useStore(func(store *rafthost.OfflineStore) error {
 		if clusterID, err := catalog.ReadClusterID(store); err != nil || clusterID == plan.State.ClusterID {
 			return err
 		}

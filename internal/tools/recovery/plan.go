@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 )
 
 const (
@@ -277,10 +278,10 @@ func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 	for _, report := range reports {
 		version = max(version, report.FormatVersion)
 	}
-	if version < raftgroup.MinOfflineVersion {
-		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.5.0.", raftgroup.MinOfflineVersion)
+	if version < rafthost.MinOfflineVersion {
+		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.5.0.", rafthost.MinOfflineVersion)
 	}
-	return max(version, raftgroup.MinOfflineVersion)
+	return max(version, rafthost.MinOfflineVersion)
 }
 
 // addNodes registers the inspected nodes, and founds the catalog's group and the sequencer on the coordinators.

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
@@ -52,15 +53,15 @@ func (m *drainedReplicaList) Code(c *codec.Codec) {
 	codec.CodeList(c, &m.Replicas, (*drainedReplica).Code)
 }
 
-// drainQuery asks whether a drainedReplica had the log of Replica, which ends at Last. The reply is a deletionReply.
+// drainQuery asks whether a drainedReplica had the log of Replica, which ends at Last. The reply is a raftgroup.DeletionReply.
 type drainQuery struct {
-	deletionQuery
+	raftgroup.DeletionQuery
 }
 
 // Code implements codec.Coder.
 func (m *drainQuery) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version5, true)
-	m.deletionQuery.Code(c)
+	m.DeletionQuery.Code(c)
 }
 
 // GetKind implements wire.Message.
@@ -86,7 +87,7 @@ func (c *reconciler) listDrainedReplicas() []drainedReplica {
 // handleDrainQuery requires that both logs end with entries of one leader, which only TermChecksum identifies.
 // After a rollback, another leader of the same or a later term may have begun without committed entries.
 func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery) {
-	c.loop.Reply(caller, &deletionReply{IsRedundant: !c.host.isStopping() && slices.ContainsFunc(c.listDrainedReplicas(), func(r drainedReplica) bool {
+	c.loop.Reply(caller, &raftgroup.DeletionReply{IsRedundant: !c.host.isStopping() && slices.ContainsFunc(c.listDrainedReplicas(), func(r drainedReplica) bool {
 		return r.Shard == query.Shard && slices.Contains(r.Members, query.Replica) &&
 			r.Last.Index >= query.Last.Index && r.Last.Term == query.Last.Term &&
 			len(r.Last.TermChecksum) > 0 && bytes.Equal(r.Last.TermChecksum, query.Last.TermChecksum)
@@ -99,11 +100,11 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record rafts
 	var members []domain.ReplicaID
 	var applied raftstore.HistoryPoint
 	if group := c.groups.FindGroup(record.Shard); group != nil {
-		if point, isRead := group.readHistoryPoint(task); isRead {
+		if point, isRead := group.ReadHistoryPoint(task); isRead {
 			members, applied = group.GetAppliedState().ListMembers(), point
 		}
 	}
-	c.groups.stopReplicaForDeletion(task, record.Shard)
+	c.groups.StopReplicaForDeletion(task, record.Shard)
 	task.Wait(c.store.AddCallback) // The stopped group's last writes may include a snapshot.
 	c.store.WaitForRetiredDatabases(task, record.ID)
 	record = *c.store.FindReplica(record.Shard)
@@ -129,7 +130,7 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record rafts
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
 		c.store.AddValue(drainedReplicasKey, codec.Append(nil, &list))
 	default:
-		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
+		query := &drainQuery{raftgroup.DeletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
 		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
 	}
 	return err
@@ -139,8 +140,8 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record rafts
 func (c *reconciler) deleteIfDrained(task *eventloop.Task, name string, query *drainQuery, members []domain.ReplicaID) {
 	for deadline := c.loop.GetTime() + drainQueryDuration; c.loop.GetTime() < deadline && !c.host.isStopping(); task.Sleep(maintenanceInterval) {
 		for _, member := range members {
-			message, _ := task.Call(member.GetNode(), query, deletionQueryTimeout)
-			if reply, ok := message.(*deletionReply); !ok || !reply.IsRedundant || c.host.isStopping() {
+			message, _ := task.Call(member.GetNode(), query, raftgroup.DeletionQueryTimeout)
+			if reply, ok := message.(*raftgroup.DeletionReply); !ok || !reply.IsRedundant || c.host.isStopping() {
 				continue
 			}
 			var err error

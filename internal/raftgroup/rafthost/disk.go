@@ -1,10 +1,9 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -25,26 +24,15 @@ func (h *Host) loadStore() error {
 	if err != nil {
 		return err
 	}
-	if err := h.loadRecords(record); err != nil {
+	if err := h.rollbackState.OpenDisk(record, h.options.BootRecord); err != nil {
 		return errors.Join(err, h.store.GetLog().Close())
 	}
 	return nil
 }
 
-func (h *Host) loadRecords(record raftstore.DiskRecord) error {
-	h.suspicion = rollbackState{witness: h.witness, storeRecord: h.storeSuspicion}
-	if err := h.store.DecodeValue(suspicionKey, &h.suspicion.suspicionRecord); err != nil {
-		return err
-	}
-	if failpoint.IsEnabled("restart-ends-suspicion") {
-		h.suspicion.Replicas = nil
-	}
-	return h.openSuspicion(record)
-}
-
 // removeReplica removes record from the manifest and the log in the next log write.
 func (h *Host) removeReplica(record raftstore.ReplicaRecord) {
-	h.suspicion.clearReplica(record.ID)
+	h.rollbackState.ClearReplica(record.ID)
 	h.store.RecordReplica(raftstore.ReplicaRecord{Shard: record.Shard})
 	h.store.AddUpdate(wal.Update{Replica: record.ID, Remove: true})
 }

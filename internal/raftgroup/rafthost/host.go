@@ -1,25 +1,11 @@
-// Package raftgroup runs the Raft groups of one node: their shared log, their databases,
-// elections, snapshots and membership changes, and the check that the node's disk has not lost
-// anything that it acknowledged.
+// Package rafthost owns the disk of a node and the life cycle of its replicas. It opens and checks the disk, and
+// replaces a damaged one. It creates and deletes the groups of package raftgroup until they match the catalog, and
+// keeps every database that may be the last copy of a write.
 //
-// # Durability
+// A Host belongs to the node's event loop. An OfflineStore changes the disk of a stopped node.
 //
-// A replica sends no Raft message before its term is durable, and no vote or acknowledgement before its log is.
-// It applies only entries that it has stored. A leader sends entries while it writes them, since it never leads
-// that term again after a crash. Package witness covers disks that lose synced writes.
-//
-// # Membership
-//
-// A successor joins as a learner, and becomes a voter in one joint change once it has caught up. On the same node,
-// the old voter is removed first, so the node never has two votes and may lose its disk again at any step. The old
-// replica is deleted once a majority of the new voters has durably learned of its removal. Without a leader,
-// pre-votes tell a learner of its committed promotion, and a removed replica tells the candidates of its removal.
-//
-// # Concurrency
-//
-// Everything runs on the node's event loop, except Machine.Apply and the work passed to
-// Group.RunInBackground.
-package raftgroup
+// The tests that run groups on a Host are in package raftgroup.
+package rafthost
 
 import (
 	"cmp"
@@ -34,21 +20,21 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-const drainTimeout = 3 * time.Second
-
 // Options configure a Host.
 type Options struct {
 	FS        vfs.FS
 	Directory string
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
-	NewMachine func(group *Group, db *engine.DB, seed []byte) (Machine, error)
+	NewMachine func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error)
 	// OpenDetachedMachine is NewMachine for a recovery. It runs in the background.
 	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (raftstore.DetachedMachine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
@@ -83,7 +69,7 @@ type Options struct {
 	ScrubInterval time.Duration
 	// ObserveMessage, if set, receives each Raft message just before it goes to a peer, to the log or to the
 	// state machine. It must change neither the group nor the message.
-	ObserveMessage func(*Group, *raftpb.Message)
+	ObserveMessage func(*raftgroup.Group, *raftpb.Message)
 }
 
 // Host owns the disk and the Raft groups of a node.
@@ -91,10 +77,10 @@ type Host struct {
 	loop    *eventloop.Loop
 	options Options
 	store   *raftstore.Store
-	groups  *groupSet
+	groups  *raftgroup.Set
 
-	witness   *witness.Service
-	suspicion rollbackState
+	witness       *witness.Service
+	rollbackState *rollback.State
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -130,20 +116,20 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	}
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
 	eventloop.Handle(loop, h.reconciler.handleDrainQuery)
-	h.groups.registerHandlers()
-	loop.RunEvery(tickInterval, func() {
+	h.groups.RegisterHandlers()
+	loop.RunEvery(raftgroup.TickInterval, func() {
 		if err := h.store.TakeBackgroundError(); err != nil {
 			h.reportError(err)
 		}
-		h.groups.stopDamagedGroups()
+		h.groups.StopDamagedGroups()
 		if h.isVerified {
 			h.store.Space.StartMeasurement()
 		}
-		h.groups.tickGroups()
+		h.groups.TickGroups()
 	})
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
 	loop.StartTask(h.runLifecycle)
-	loop.StartTask(h.groups.discardOutdatedDatabases)
+	loop.StartTask(h.groups.DiscardOutdatedDatabases)
 	return h, nil
 }
 
@@ -155,8 +141,9 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		FS: options.FS, Directory: options.Directory, WAL: options.WAL, MaxLogBytes: options.MaxLogBytes, WriteBuffers: options.WriteBuffers,
 		NewPebbleOptions: options.NewPebbleOptions, OpenDetachedMachine: options.OpenDetachedMachine, GetFileIdentity: options.GetFileIdentity,
 	}, h.witness.GetOwnLSN(), hostCallbacks{h})
-	h.groups = newGroupSet(loop, h.store, setOptions{
-		Owner: hostCallbacks{h}, Guards: &h.suspicion, Witness: h.witness, NewMachine: options.NewMachine, ObserveMessage: options.ObserveMessage,
+	h.rollbackState = rollback.NewState(h.store, h.witness)
+	h.groups = raftgroup.NewSet(loop, h.store, raftgroup.SetOptions{
+		Owner: hostCallbacks{h}, RollbackState: h.rollbackState, Witness: h.witness, NewMachine: options.NewMachine, ObserveMessage: options.ObserveMessage,
 		GetCoordinatorLatency: options.GetCoordinatorLatency, ScrubInterval: options.ScrubInterval,
 		SnapshotBytesPerSecond: options.SnapshotBytesPerSecond, SnapshotChunkBytes: options.SnapshotChunkBytes,
 	})
@@ -164,7 +151,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.forkArchiver = forkArchiver{loop: loop, store: h.store, groups: h.groups}
 	h.reconciler = reconciler{
 		loop: loop, store: h.store, groups: h.groups, forkArchiver: &h.forkArchiver,
-		quarantines: &h.quarantines, suspicion: &h.suspicion, host: h,
+		quarantines: &h.quarantines, rollbackState: h.rollbackState, host: h,
 	}
 	return h
 }
@@ -172,13 +159,13 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 // hostCallbacks is the Host as its store and its groups see it.
 type hostCallbacks struct{ host *Host }
 
-func (o hostCallbacks) isDiskVerified() bool   { return o.host.isVerified }
-func (o hostCallbacks) hasDiskFailed() bool    { return o.host.diskFailure != nil }
-func (o hostCallbacks) reportDamage(err error) { o.host.reportDamage(err) }
+func (o hostCallbacks) IsDiskVerified() bool   { return o.host.isVerified }
+func (o hostCallbacks) HasDiskFailed() bool    { return o.host.diskFailure != nil }
+func (o hostCallbacks) ReportDamage(err error) { o.host.reportDamage(err) }
 func (o hostCallbacks) ReportError(err error)  { o.host.reportError(err) }
-func (o hostCallbacks) wakeLifecycle()         { o.host.wakeLifecycle() }
-func (o hostCallbacks) stopReplacedReplicas()  { o.host.reconciler.stopReplacedReplicas() }
-func (o hostCallbacks) StopDamagedGroups()     { o.host.groups.stopDamagedGroups() }
+func (o hostCallbacks) WakeLifecycle()         { o.host.wakeLifecycle() }
+func (o hostCallbacks) StopReplacedReplicas()  { o.host.reconciler.stopReplacedReplicas() }
+func (o hostCallbacks) StopDamagedGroups()     { o.host.groups.StopDamagedGroups() }
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {
@@ -191,11 +178,14 @@ func (h *Host) GetDisk() domain.DiskID {
 // IsSuspect reports whether a replica has yet to catch up before it votes freely, or the node before it counts as a witness.
 // It stays true while a power loss could undo either.
 func (h *Host) IsSuspect() bool {
-	return h.suspicion.hasSuspectReplicas() || h.witness.NeedsMerge() || h.suspicion.unwrittenCount > 0
+	return h.rollbackState.HasSuspectReplicas() || h.witness.NeedsMerge() || !h.rollbackState.IsDurable()
 }
 
 // GetWitness returns the node's part of the witness protocol.
 func (h *Host) GetWitness() *witness.Service { return h.witness }
+
+// GetGroupSet returns the node's groups. Only the Host may add and stop them.
+func (h *Host) GetGroupSet() *raftgroup.Set { return h.groups }
 
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }
@@ -258,20 +248,20 @@ func (h *Host) IsLowOnSpace() bool { return h.store.Space.GetUsage().IsLowOnSpac
 func (h *Host) ListAlarms() []cluster.Alarm { return h.store.Alarms.ListAlarms() }
 
 // FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
-func (h *Host) FindGroup(shard domain.ShardID) *Group { return h.groups.FindGroup(shard) }
+func (h *Host) FindGroup(shard domain.ShardID) *raftgroup.Group { return h.groups.FindGroup(shard) }
 
-// FindLeadingGroup is that of groupSet.
-func (h *Host) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {
+// FindLeadingGroup is that of raftgroup.Set.
+func (h *Host) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *raftgroup.Group {
 	return h.groups.FindLeadingGroup(caller, shard)
 }
 
 // ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
-func (h *Host) ListGroups() []*Group { return h.groups.ListGroups() }
+func (h *Host) ListGroups() []*raftgroup.Group { return h.groups.ListGroups() }
 
-// ListWaitingShards is that of groupSet.
+// ListWaitingShards is that of raftgroup.Set.
 func (h *Host) ListWaitingShards() []domain.ShardID { return h.groups.ListWaitingShards() }
 
-// GetLogWrites is that of groupSet.
+// GetLogWrites is that of raftgroup.Set.
 func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
 	return h.groups.GetLogWrites()
 }

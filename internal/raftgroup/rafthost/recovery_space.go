@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"slices"
@@ -8,12 +8,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // rankQuery asks whether the node's replica of the replaced Shard outranks Replica, whose log ends at Last: its log is longer, or equal with a
-// higher replica ID. The reply is a deletionReply.
+// higher replica ID. The reply is a raftgroup.DeletionReply.
 type rankQuery struct {
 	Shard   domain.ShardID
 	Replica domain.ReplicaID
@@ -49,11 +50,11 @@ func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, r
 	voters, successorCount, holderCount := successor.ListVoters(), 0, 0
 	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
 		isRedundant := func(query wire.Message) bool {
-			message, _ := task.Call(voters[index].GetNode(), query, deletionQueryTimeout)
-			reply, ok := message.(*deletionReply)
+			message, _ := task.Call(voters[index].GetNode(), query, raftgroup.DeletionQueryTimeout)
+			reply, ok := message.(*raftgroup.DeletionReply)
 			return ok && reply.IsRedundant
 		}
-		if isRedundant(&deletionQuery{Shard: successor.ID, Last: last}) {
+		if isRedundant(&raftgroup.DeletionQuery{Shard: successor.ID, Last: last}) {
 			successorCount++
 		} else if isRedundant(&rankQuery{Shard: recovery.Shard, Replica: id, Last: last}) {
 			holderCount++
@@ -63,7 +64,7 @@ func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, r
 }
 
 func (c *reconciler) handleRankQuery(caller eventloop.Caller, query *rankQuery) {
-	reply := &deletionReply{}
+	reply := &raftgroup.DeletionReply{}
 	if record := c.store.FindReplica(query.Shard); record != nil && slices.Contains(c.listReplacedShards(), query.Shard) {
 		order := wire.CompareLogs(c.store.DescribeLog(record.ID, nil), wire.ReplicaLog{LastTerm: query.Last.Term, LastIndex: query.Last.Index})
 		// Of two prefixes of one log, the later one contains the other.

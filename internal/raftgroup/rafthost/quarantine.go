@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
@@ -33,9 +33,9 @@ type quarantineList struct {
 var errForkedCatalog = errors.New("the node has run as the only coordinator on a rolled-back disk; " +
 	"the writes of that time are kept in the newest quarantine directory; start the node again")
 
-// reportRollback implements witnessEnvironment.onRollback.
+// reportRollback implements witness.Host.ReportRollback.
 func (h *Host) reportRollback(err error, wasUsed bool) {
-	group := h.groups.findOpenGroup(domain.CatalogShard)
+	group := h.groups.FindOpenGroup(domain.CatalogShard)
 	if wasUsed && group != nil && slices.Equal(group.GetAppliedState().Voters, []domain.ReplicaID{group.ID}) {
 		err = fmt.Errorf("%w: %w", err, errForkedCatalog)
 	}

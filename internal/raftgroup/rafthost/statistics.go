@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"time"
@@ -34,12 +34,12 @@ func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
 		DiskBytes: uint64(h.store.Space.GetUsage().TotalBytes), AvailableBytes: uint64(h.store.Space.GetUsage().FreeBytes),
-		LogWrites: h.store.GetWriteDurations(), LogWriteAge: h.store.GetWriteAge(), Scrub: h.groups.getScrubber().GetStatistics(), Alarms: h.ListAlarms(),
+		LogWrites: h.store.GetWriteDurations(), LogWriteAge: h.store.GetWriteAge(), Scrub: h.groups.GetScrubber().GetStatistics(), Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.
 		statistics.LogBytes = h.store.GetLog().GetSize()
 	}
-	for _, g := range h.groups.listActiveGroups() {
+	for _, g := range h.groups.ListActiveGroups() {
 		statistics.Groups = append(statistics.Groups, GroupStatistics{
 			Shard: g.Shard, IsLeader: g.IsLeader(), HasLeader: g.GetLeader() != 0,
 			Term: g.GetTerm(), AppliedIndex: g.GetAppliedState().Index, UnappliedCount: g.GetUnappliedCount(),

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/json"
@@ -8,7 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 )
 
 // replicaSpecification describes a replica to create. One without founders starts empty and
@@ -25,13 +27,13 @@ type replicaSpecification struct {
 // reconciler creates and deletes the replicas of a node until they match the catalog. Its methods that
 // take a task run only in Host.runLifecycle.
 type reconciler struct {
-	loop         *eventloop.Loop
-	store        *raftstore.Store
-	groups       *groupSet
-	forkArchiver *forkArchiver
-	quarantines  *quarantineList
-	suspicion    *rollbackState
-	host         interface {
+	loop          *eventloop.Loop
+	store         *raftstore.Store
+	groups        *raftgroup.Set
+	forkArchiver  *forkArchiver
+	quarantines   *quarantineList
+	rollbackState *rollback.State
+	host          interface {
 		readRecoveries() ([]cluster.Recovery, error)
 		SetValue(key string, value []byte, done func())
 		removeReplica(record raftstore.ReplicaRecord)
@@ -52,7 +54,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 			return err
 		}
 	}
-	if err = c.groups.getRebuilder().InstallReplacements(task); err != nil {
+	if err = c.groups.GetRebuilder().InstallReplacements(task); err != nil {
 		return err
 	}
 	if err = c.forkArchiver.preserveForkedReplicas(task); err != nil {
@@ -60,7 +62,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 	}
 	state := c.desiredState
 	if state == nil || state.Version == 0 || state.Version < c.store.GetCatalogVersion() {
-		c.suspicion.noteReconciledState(0) // That version assigns no replica.
+		c.rollbackState.NoteReconciledState(0) // That version assigns no replica.
 		return nil
 	}
 	if state.Sequencer.Base < state.GetLastRecoveryRevision() {
@@ -98,7 +100,7 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 		}
 	}
 	if !c.host.isStopping() {
-		c.suspicion.noteReconciledState(state.Version)
+		c.rollbackState.NoteReconciledState(state.Version)
 	}
 	return c.quarantines.removeReplacedQuarantines(task, state, hasFormerReplicas)
 }
@@ -140,7 +142,7 @@ func (c *reconciler) createReplica(task *eventloop.Task, specification replicaSp
 	if task.RunInBackground(func() { created, err = c.store.CreateDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
-	c.suspicion.noteCreatedReplica(record, len(specification.founders) > 0)
+	c.rollbackState.NoteCreatedReplica(record, len(specification.founders) > 0)
 	return c.startCreatedReplica(task, created)
 }
 
@@ -154,7 +156,7 @@ func (c *reconciler) startCreatedReplica(task *eventloop.Task, created *raftstor
 }
 
 func (c *reconciler) deleteReplica(task *eventloop.Task, record raftstore.ReplicaRecord) error {
-	c.groups.stopReplicaForDeletion(task, record.Shard)
+	c.groups.StopReplicaForDeletion(task, record.Shard)
 	c.host.removeReplica(record)
 	task.Wait(c.store.AddCallback)
 	c.loop.Logger.Info("deleted replica", "shard", record.Shard)
@@ -169,7 +171,7 @@ func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard
 		return true
 	}
 	if group := c.groups.FindGroup(shard.ID); group == nil || slices.ContainsFunc(shard.ListVoters(), func(voter domain.ReplicaID) bool {
-		return !c.host.isStopping() && group.isRemovalConfirmed(task, voter)
+		return !c.host.isStopping() && group.IsRemovalConfirmed(task, voter)
 	}) {
 		return true
 	}

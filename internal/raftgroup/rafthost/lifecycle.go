@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
@@ -91,7 +91,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		var opened *raftstore.Database
 		task.RunInBackground(func() { opened, err = h.store.OpenDatabase(record) })
 		if raftstore.IsDamage(err) {
-			h.groups.getRebuilder().StartRebuild(record, err)
+			h.groups.GetRebuilder().StartRebuild(record, err)
 		} else if err != nil {
 			return err
 		} else if err := h.groups.AddGroup(opened); err != nil {
@@ -108,18 +108,18 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	}
 	h.setVerified(true)
 	h.loop.StartTask(h.fetchCatalogVersion)
-	h.groups.getScrubber().StartPasses()
+	h.groups.GetScrubber().StartPasses()
 	for _, group := range h.ListGroups() {
-		group.startElections()
+		group.StartElections()
 	}
 	return nil
 }
 
 func (h *Host) stopDisk(task *eventloop.Task) {
 	h.isVerified = false
-	h.groups.getScrubber().StopPasses()
+	h.groups.GetScrubber().StopPasses()
 	for _, record := range h.store.ListReplicas() {
-		h.groups.stopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskFailure == nil})
+		h.groups.StopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskFailure == nil})
 	}
 	task.WaitUntil(time.Millisecond, func() bool { return !h.store.HasRetiringDatabases() && h.store.SuspendIfIdle() })
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/json"
@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
@@ -21,12 +22,12 @@ const recoveriesKey = "replication/recoveries"
 // losslessRevisionKey holds, in decimal, the Recovery.Revision of the last catalog's plan if that has lost no key.
 const losslessRevisionKey = "replication/lossless-revision"
 
-// stopReplacedReplicas must run in the same event in which the node learns of a recovery or opens a replica.
+// StopReplacedReplicas must run in the same event in which the node learns of a recovery or opens a replica.
 // From then on the node can get revisions that the replaced shard must never close; see cluster.Recovery.
 func (c *reconciler) stopReplacedReplicas() {
 	for _, group := range c.groups.ListGroups() {
 		if c.desiredState != nil && c.desiredState.FindRecovery(group.Shard) != nil {
-			c.groups.stopReplica(group.Shard, raftstore.Retention{})
+			c.groups.StopReplica(group.Shard, raftstore.Retention{})
 		}
 	}
 }
@@ -50,7 +51,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		if recovery == nil || c.host.isStopping() {
 			continue
 		}
-		c.groups.stopReplicaForDeletion(task, listed.Shard)
+		c.groups.StopReplicaForDeletion(task, listed.Shard)
 		task.Wait(c.store.AddCallback) // The stopped group's last writes may include a snapshot.
 		c.store.WaitForRetiredDatabases(task, listed.ID)
 		record := *c.store.FindReplica(listed.Shard)
@@ -121,24 +122,24 @@ func (c *reconciler) isSourcePrefix(recovery *cluster.Recovery, id domain.Replic
 }
 
 // compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless isSourcePrefix.
-func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
+func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) raftgroup.DeletionReply {
 	last, successor := c.store.DescribeLog(id, nil), state.FindShard(recovery.Successor)
 	if failpoint.IsEnabled("recovery-from-a-survivor-deletes-later-entries") && recovery.Source != 0 {
-		return deletionReply{IsRedundant: true}
+		return raftgroup.DeletionReply{IsRedundant: true}
 	}
 	if recovery.Source == 0 || successor == nil {
-		return deletionReply{IsForked: true}
+		return raftgroup.DeletionReply{IsForked: true}
 	}
 	isPrefix := c.isSourcePrefix(recovery, id)
 	if !isPrefix {
 		last.LastIndex, last.LastTerm = recovery.SourceIndex, recovery.SourceTerm
 	}
-	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: raftstore.HistoryPoint{Index: last.LastIndex, Term: last.LastTerm}}
+	query := &raftgroup.DeletionQuery{Shard: successor.ID, Replica: id, Last: raftstore.HistoryPoint{Index: last.LastIndex, Term: last.LastTerm}}
 	voters, redundantCount, isForked := successor.ListVoters(), 0, false
 	// The node neither creates a replica nor stops during these calls.
 	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
-		message, _ := task.Call(voters[index].GetNode(), query, deletionQueryTimeout)
-		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
+		message, _ := task.Call(voters[index].GetNode(), query, raftgroup.DeletionQueryTimeout)
+		if reply, ok := message.(*raftgroup.DeletionReply); ok && reply.IsForked {
 			isForked = true
 		} else if ok && reply.IsRedundant {
 			redundantCount++
@@ -146,7 +147,7 @@ func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.S
 	})
 	hasMajority := 2*redundantCount > len(voters)
 	isForked = isForked || hasMajority && !isPrefix
-	return deletionReply{IsForked: isForked, IsRedundant: hasMajority && !isForked}
+	return raftgroup.DeletionReply{IsForked: isForked, IsRedundant: hasMajority && !isForked}
 }
 
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The

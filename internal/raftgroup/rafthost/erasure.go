@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import "github.com/rovana-cloud/kshard/internal/base/eventloop"
 
@@ -12,7 +12,7 @@ func (h *Host) DeleteSealedLog() bool { return h.store.DeleteSealedLog() }
 func (h *Host) ListDataCopies(task *eventloop.Task) (temporary, preserved []string, err error) {
 	var openNames []string
 	for _, group := range h.ListGroups() {
-		openNames = append(openNames, group.database.Record.GetDirectoryName())
+		openNames = append(openNames, group.GetDatabase().Record.GetDirectoryName())
 	}
 	return h.store.ListDataCopies(task, openNames, forkPrefix, undrainedPrefix)
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"fmt"
@@ -31,11 +31,11 @@ func (h *Host) runMaintenance() {
 	}
 	h.repairLog()
 	for _, group := range h.ListGroups() {
-		if canDetectStall && group.getApplyAge() > stallTimeout {
+		if canDetectStall && group.GetApplyAge() > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
 		}
 	}
-	h.groups.runMaintenance()
+	h.groups.RunMaintenance()
 }
 
 // repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -14,7 +15,7 @@ import (
 // startWitness connects the witness to other nodes. It must precede the first log write.
 func (h *Host) startWitness() error {
 	// The last process may have ended between a log write and its boot record. A second such end must not widen that gap.
-	if own := h.witness.GetOwnLSN(); h.suspicion.isDiskCurrent {
+	if own := h.witness.GetOwnLSN(); h.rollbackState.IsDiskCurrent() {
 		if err := h.options.BootRecord.WriteSequence(own.Disk, own.Sequence); err != nil {
 			return fmt.Errorf("write the boot record: %w", err)
 		}
@@ -42,11 +43,11 @@ func (h *Host) checkDisk(task *eventloop.Task) {
 // replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
 // databases alone may name witnesses that were removed long ago. On an old disk they are committed too.
 func (h *Host) replayCatalog(task *eventloop.Task) {
-	group := h.groups.findOpenGroup(domain.CatalogShard)
+	group := h.groups.FindOpenGroup(domain.CatalogShard)
 	if group == nil {
 		return
 	}
-	group.startReplay()
+	group.StartReplay()
 	task.WaitUntil(time.Millisecond, func() bool { return group.GetUnappliedCount() == 0 || group.IsStopped() || h.isStopping() })
 }
 
@@ -58,8 +59,8 @@ func (h witnessHost) AdvanceSequence()                       { h.store.AdvanceSe
 func (h witnessHost) AddCallback(callback func())            { h.store.AddCallback(callback) }
 func (h witnessHost) GetMembers() witness.Members            { return h.options.GetWitnesses() }
 func (h witnessHost) IsStopping() bool                       { return h.isStopping() }
-func (h witnessHost) StoreState()                            { h.storeSuspicion() }
-func (h witnessHost) LiftSuspicion()                         { h.suspicion.clearAll() }
+func (h witnessHost) StoreState()                            { h.rollbackState.StoreRecord() }
+func (h witnessHost) LiftSuspicion()                         { h.rollbackState.ClearAll() }
 func (h witnessHost) ReportRollback(err error, wasUsed bool) { h.reportRollback(err, wasUsed) }
 
 func (h witnessHost) GetRelay() domain.NodeID {
@@ -88,7 +89,7 @@ func (h witnessHost) LacksCatalogReplica() bool {
 
 // ListReplacedShards is incomplete while the node has no view, or still replays its catalog replica.
 func (h witnessHost) ListReplacedShards() (shards []domain.ShardID, isComplete bool) {
-	group := h.groups.findOpenGroup(domain.CatalogShard)
+	group := h.groups.FindOpenGroup(domain.CatalogShard)
 	isReplaying := !h.isVerified && group != nil && group.GetUnappliedCount() > 0
 	hasView := h.reconciler.desiredState != nil && h.reconciler.desiredState.Version != 0
 	return h.reconciler.listReplacedShards(), !h.isClusterFounded() || hasView && !isReplaying
@@ -98,12 +99,23 @@ func (h witnessHost) ListReplacedShards() (shards []domain.ShardID, isComplete b
 func (h *Host) warnOfSuspectReplicas() {
 	var absent []domain.NodeID
 	for _, shard := range h.ListWaitingShards() {
-		for _, id := range h.groups.FindGroup(shard).listAwaitedVoters() {
+		for _, id := range h.groups.FindGroup(shard).ListAwaitedVoters() {
 			absent = append(absent, id.GetNode())
 		}
 	}
 	if slices.Sort(absent); len(absent) > 0 {
 		h.loop.Logger.Warn(witness.SuspectDiskWarning, "absent", slices.Compact(absent),
-			"reason", "replicas wait for their peers; start the absent nodes, or restart with the flag if they are lost for good", "flag", "--accept-copied-disk="+h.suspicion.ID)
+			"reason", "replicas wait for their peers; start the absent nodes, or restart with the flag if they are lost for good", "flag", "--accept-copied-disk="+h.rollbackState.ID)
+	}
+}
+
+// fetchCatalogVersion calls rollback.State.SetCatalogVersion, if the disk needs it.
+func (h *Host) fetchCatalogVersion(task *eventloop.Task) {
+	for ; h.rollbackState.MayLackReplicas && !h.isStopping(); task.Sleep(raftgroup.TickInterval) {
+		if version, err := h.options.FetchCatalogVersion(task); err == nil {
+			h.rollbackState.SetCatalogVersion(version)
+			h.wakeLifecycle()
+			return
+		}
 	}
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
@@ -69,11 +70,11 @@ func (s *OfflineStore) SetMark(disk domain.DiskID, sequence uint64) {
 // IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new
 // copy of the store is recognized only with Options.GetFileIdentity.
 func (s *OfflineStore) IsSuspectReplica(id domain.ReplicaID) bool {
-	return slices.Contains(s.host.suspicion.Replicas, id)
+	return slices.Contains(s.host.rollbackState.Replicas, id)
 }
 
 // IsDiskCurrent reports whether Options.BootRecord shows that the disk has lost no write since the node last ran.
-func (s *OfflineStore) IsDiskCurrent() bool { return s.host.suspicion.isDiskCurrent }
+func (s *OfflineStore) IsDiskCurrent() bool { return s.host.rollbackState.IsDiskCurrent() }
 
 // GetValue returns a committed node-level record, or nil.
 func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key) }
@@ -164,13 +165,13 @@ func (s *OfflineStore) Commit() error {
 }
 
 // ReadRequiredLogs returns the committed value of SetRequiredLogs, without the effects of ForbidElections.
-func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) {
-	logs, err := readRequiredLogs(s.host.store)
+func (s *OfflineStore) ReadRequiredLogs() (raftgroup.RequiredLogs, error) {
+	logs, err := raftgroup.ReadRequiredLogs(s.host.store)
 	maps.DeleteFunc(logs, func(_ domain.ShardID, log wire.ReplicaLog) bool { return log.LastTerm == math.MaxUint64 })
 	return logs, err
 }
 
 // SetRequiredLogs replaces the requirements of all shards.
-func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {
-	storeRequiredLogs(s.host.store, logs)
+func (s *OfflineStore) SetRequiredLogs(logs raftgroup.RequiredLogs) {
+	raftgroup.StoreRequiredLogs(s.host.store, logs)
 }

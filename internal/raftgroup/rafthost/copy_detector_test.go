@@ -1,6 +1,6 @@
 //go:build linux
 
-package raftgroup
+package rafthost
 
 import (
 	"math/rand/v2"
@@ -57,20 +57,20 @@ func TestCopiesAreRecognizedWithEachFileIdentity(t *testing.T) {
 				var err error
 				node.Run(func() { host, err = NewHost(node.Loop, options) })
 				require.NoError(t, err)
-				require.True(t, simulated.RunUntil(testTimeout, func() bool { return host.GetDisk() != 0 }))
+				require.True(t, simulated.RunUntil(10*time.Second, func() bool { return host.GetDisk() != 0 }))
 				runScript(`cp -a data copy`)
 				isClosed := false
 				node.Run(func() {
 					host.store.AdvanceSequence()
 					host.Close(func() { isClosed = true })
 				})
-				require.True(t, simulated.RunUntil(testTimeout, func() bool { return isClosed }))
+				require.True(t, simulated.RunUntil(10*time.Second, func() bool { return isClosed }))
 
 				time.Sleep(20 * time.Millisecond) // File times advance once per kernel tick.
 				runScript(script)
 				store, err := OpenOfflineStore(1, rand.New(rand.NewPCG(1, 1)), options)
 				require.NoError(t, err)
-				require.Equal(t, expectedCopy, store.host.suspicion.hasSuspectReplicas())
+				require.Equal(t, expectedCopy, store.host.rollbackState.HasSuspectReplicas())
 				require.NoError(t, store.Close())
 			})
 		}

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -31,7 +32,7 @@ const (
 type forkArchiver struct {
 	loop   *eventloop.Loop
 	store  *raftstore.Store
-	groups *groupSet
+	groups *raftgroup.Set
 	// undrainedNames holds the kept databases of removed shards. Its elements are immutable.
 	undrainedNames []string
 }
@@ -40,7 +41,7 @@ type forkArchiver struct {
 // the replica from its group, which may need its vote.
 func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) {
 	for _, group := range a.groups.ListGroups() {
-		forked := group.closeIfForked(task)
+		forked := group.CloseIfForked(task)
 		if forked == nil {
 			continue
 		}
@@ -55,7 +56,7 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 		if err != nil {
 			return err
 		}
-		a.groups.getRebuilder().StartRebuild(record, fmt.Errorf("its database has been moved to %q", name))
+		a.groups.GetRebuilder().StartRebuild(record, fmt.Errorf("its database has been moved to %q", name))
 		a.loop.StartTask(a.reportPreservedDatabases)
 	}
 	return nil

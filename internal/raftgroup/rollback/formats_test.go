@@ -1,0 +1,11 @@
+package rollback
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) {
+	wiretest.CheckFormats(t, wiretest.Samples{"Record": wiretest.NewZero[Record]})
+}
