@@ -18,7 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
@@ -119,7 +119,7 @@ func (c *simulatedCluster) startMove(span keyspace.Span, shard domain.ShardID) {
 		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) {
 			// The catalog refuses a move while either shard has another.
 			for ; c.findOwner(span) != shard; task.Sleep(50 * time.Millisecond) {
-				if _, err := c.components.Catalog.Execute(task, catalog.StartMove{Span: span, Source: c.findOwner(span), Destination: shard}); err == nil {
+				if _, err := c.components.Catalog.Execute(task, catalogstate.StartMove{Span: span, Source: c.findOwner(span), Destination: shard}); err == nil {
 					return
 				}
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
@@ -117,7 +117,7 @@ func (w *ingestWorkload) callIngest(task *eventloop.Task, request ingest.Request
 				done()
 			})
 		})
-		if isAnswered && !errors.Is(err, gateway.ErrUnavailable) && !errors.Is(err, catalog.ErrUnavailable) {
+		if isAnswered && !errors.Is(err, gateway.ErrUnavailable) && !errors.Is(err, catalogstate.ErrUnavailable) {
 			return reply, err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
@@ -141,7 +141,7 @@ func (c *failoverClient) checkAllOperations(task *eventloop.Task) {
 		c.runOnProcess(p, func() {
 			p.Loop.StartTask(func(task *eventloop.Task) {
 				err := p.Catalog.Compact(task, 1)
-				if errors.Is(err, catalog.ErrAlreadyCompacted) {
+				if errors.Is(err, catalogstate.ErrAlreadyCompacted) {
 					err = nil
 				}
 				done(err)

@@ -11,7 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // The gateways that remain cannot tell this from a partition in which the third one works.
@@ -113,7 +113,7 @@ func TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone(t *testing.T) {
 		defer c.network.partitionMachines(isolated, excludeMachines(c.machines, isolated...))()
 		task.Sleep(recoveryTimeout)
 		c.runRequestTask(c.coordinators[0].process, func(task *eventloop.Task, p *process) {
-			if _, isApplied := c.executeCommand(task, p, catalog.ReserveRevisions{}); isApplied {
+			if _, isApplied := c.executeCommand(task, p, catalogstate.ReserveRevisions{}); isApplied {
 				violation = nil
 			}
 		})

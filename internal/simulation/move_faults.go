@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 )
@@ -237,7 +237,7 @@ func injectLateExport(s *simulation, task *eventloop.Task) bool {
 	task.Sleep(s.world.MaxLatency)
 	source.runner.MaxDiskDelay = 0
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
-		s.executeCommand(task, p, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+		s.executeCommand(task, p, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 	})
 	task.Sleep(maxDelay / 4)
 	return true

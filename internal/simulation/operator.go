@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // segments are the smallest spans that the operator moves. They cover all keys, in order.
@@ -74,7 +74,7 @@ func (s *simulation) runRequestTask(p *process, body func(*eventloop.Task, *proc
 	})
 }
 
-func (s *simulation) executeCommand(task *eventloop.Task, p *process, command catalog.Command) (catalog.Result, bool) {
+func (s *simulation) executeCommand(task *eventloop.Task, p *process, command catalogstate.Command) (catalogstate.Result, bool) {
 	result, err := p.Catalog.Execute(task, command)
 	s.logger.Debug("operator", "command", fmt.Sprintf("%T%+v", command, command), "result", result, "error", err)
 	return result, err == nil
@@ -99,13 +99,13 @@ func (s *simulation) startMove(span keyspace.Span, destination domain.ShardID, s
 		}
 	}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
-		result, isStarted := s.executeCommand(task, p, catalog.StartMove{Span: route.Span, Source: route.Shard, Destination: destination})
+		result, isStarted := s.executeCommand(task, p, catalogstate.StartMove{Span: route.Span, Source: route.Shard, Destination: destination})
 		if isStarted {
 			s.result.Counts[countMoves]++
 		}
 		if isStarted && shouldCancel {
 			task.Sleep(s.world.DrawDuration(0, 20*(s.world.MaxLatency+s.world.MaxBackgroundTime)))
-			if _, isAborted := s.executeCommand(task, p, catalog.DecideMove{Move: domain.MoveID(result.Value), Phase: cluster.MoveAborted}); isAborted {
+			if _, isAborted := s.executeCommand(task, p, catalogstate.DecideMove{Move: domain.MoveID(result.Value), Phase: cluster.MoveAborted}); isAborted {
 				s.result.Counts["moves cancelled"]++
 			}
 		}
@@ -119,7 +119,7 @@ func (s *simulation) replaceReplica(id domain.ShardID, role cluster.Role) {
 	if len(spares) == 0 || isReconfiguring(*shard) {
 		return
 	}
-	command := catalog.ReplaceReplica{Shard: id, Old: drawElement(s.random, shard.ListVoters()...), Node: drawElement(s.random, spares...).ID}
+	command := catalogstate.ReplaceReplica{Shard: id, Old: drawElement(s.random, shard.ListVoters()...), Node: drawElement(s.random, spares...).ID}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
 		if _, isStarted := s.executeCommand(task, p, command); isStarted {
 			s.result.Counts["replicas moved"]++

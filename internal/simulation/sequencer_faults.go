@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -68,7 +68,7 @@ func injectStaleMembers(s *simulation, task *eventloop.Task) bool {
 	slow.runner.MaxDiskDelay = 100 * time.Millisecond
 	defer func() { slow.runner.MaxDiskDelay = 0 }()
 	voters := shard.ListVoters()
-	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id domain.ReplicaID) bool { return id.GetNode() == old.ID })]}
+	command := catalogstate.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id domain.ReplicaID) bool { return id.GetNode() == old.ID })]}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	for range 100 {
 		allocateRevisions(s, drawElement(s.random, gateways...).process, drawRevisionCount(s), 0)

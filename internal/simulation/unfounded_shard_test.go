@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestRecoveryDuringTheCreationOfAShardLeavesNoFork(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRecoveryDuringTheCreationOfAShardLeavesNoFork(t *testing.T) {
 		founders, id := w.listMachines(cluster.RoleStorage)[:3], w.getState().LastShardID+1
 		w.crashMachines(founders[1:]...)
 		w.runOnCoordinator(func(task *eventloop.Task, p *process) {
-			w.executeCommand(task, p, catalog.AddShards{FirstID: id, Nodes: [][]domain.NodeID{listIDs(founders)}})
+			w.executeCommand(task, p, catalogstate.AddShards{FirstID: id, Nodes: [][]domain.NodeID{listIDs(founders)}})
 		})
 		w.waitUntil(task, "one founder to create its replica", func() bool { return founders[0].process.Host.FindGroup(id) != nil })
 		assert.NotNil(t, w.recoverAfterPowerLoss(task).State.FindRecovery(id))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // adminReplyLifetime is how long the leader keeps a reply to answer copies of its request.
@@ -40,7 +41,7 @@ func (c *Client) CallAdmin(task *eventloop.Task, method string, body []byte, tim
 func (c *Client) CallFencedAdmin(task *eventloop.Task, token, since, startVersion uint64, method string, body []byte, timeout time.Duration) ([]byte, error) {
 	from := c.getPosition()
 	from.Version = min(from.Version, since)
-	return c.sendAdminRequest(task, &adminRequest{position: from, ID: getFenceID(token), Method: method, Body: body, StartVersion: startVersion, ClientVersion: since}, timeout)
+	return c.sendAdminRequest(task, &adminRequest{position: from, ID: catalogstate.GetFenceID(token), Method: method, Body: body, StartVersion: startVersion, ClientVersion: since}, timeout)
 }
 
 func (c *Client) sendAdminRequest(task *eventloop.Task, request *adminRequest, timeout time.Duration) ([]byte, error) {
@@ -49,7 +50,7 @@ func (c *Client) sendAdminRequest(task *eventloop.Task, request *adminRequest, t
 		return nil, err
 	}
 	c.applyDelta(&reply.Delta)
-	if err = reply.Outcome.getError(); errors.Is(err, ErrSuperseded) {
+	if err = reply.Outcome.GetError(); errors.Is(err, catalogstate.ErrSuperseded) {
 		err = SupersededError{RefusalVersion: reply.Outcome.Version}
 	}
 	return reply.Body, err
@@ -77,7 +78,7 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 	task.Wait(l.machine.group.Confirm)
 	c := l.client
 	var body []byte
-	err := newError(ErrInvalid, "node %d leads the catalog but has no handler for admin method %q", c.loop.ID, request.Method)
+	err := catalogstate.NewError(catalogstate.ErrInvalid, "node %d leads the catalog but has no handler for admin method %q", c.loop.ID, request.Method)
 	if c.adminHandler != nil && request.isFenced() {
 		fenced := &fencedRequest{adminRequest: request}
 		body, err = c.runFencedCall(task, fenced)
@@ -86,15 +87,15 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 		body, err = c.adminHandler(task, request.Method, request.Body)
 	}
 	call.reply = &adminReply{
-		Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err),
+		Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: catalogstate.NewErrorOutcome(err),
 		Body: body, Delta: l.machine.publisher.buildDelta(call.from),
 	}
-	if errors.Is(err, ErrSuperseded) {
+	if errors.Is(err, catalogstate.ErrSuperseded) {
 		call.reply.Outcome.Version = c.view.GetState().Version
 	}
 	c.loop.Reply(call.caller, call.reply)
 	lifetime := adminReplyLifetime
-	if request.isFenced() && errors.Is(err, ErrUnavailable) {
+	if request.isFenced() && errors.Is(err, catalogstate.ErrUnavailable) {
 		lifetime = 0 // The retry has the same ID.
 	} else if request.isFenced() {
 		lifetime = fencedReplyLifetime

@@ -1,61 +1,36 @@
 package catalog
 
 import (
+	"encoding/json"
 	"errors"
 	"hash/fnv"
 
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
-// A fenced admin call keeps its ID through every retry of the operator's command. All its proposals have the
-// call's token as their session, and the catalog version from before its first copy as proposal.Since.
-//
-// The number of a proposal is a hash of its command, so the receipts apply each command at most once.
-// A last proposal with the number zero stores the reply. Its receipt is the fence: the state
-// machine refuses all further commands of the call. Once that receipt is evicted, proposal.Since is too old.
-
-func getFenceID(token uint64) domain.RequestID { return domain.RequestID{Session: token} }
-
-func (m *adminRequest) isFenced() bool { return m.ID == getFenceID(m.ID.Session) }
+func (m *adminRequest) isFenced() bool { return m.ID == catalogstate.GetFenceID(m.ID.Session) }
 
 // fencedRequest is a request whose handler is running.
 type fencedRequest struct {
 	*adminRequest
 	// fence is zero before EnterAdminScope.
-	fence scopeFence
-}
-
-// finishAdminCall applies Commands atomically. Its outcome is the reply of a fenced call.
-type finishAdminCall struct {
-	_            struct{} `since:"5"`
-	Reply        []byte
-	ErrorKind    uint8
-	ErrorMessage []byte
-	Commands     []encodedCommand `json:",omitempty"`
-}
-
-func (c finishAdminCall) apply(t *transaction) error {
-	if err := t.applyEncodedCommands(c.Commands); err != nil {
-		return err
-	}
-	t.adminReply = string(c.Reply)
-	return (&outcome{ErrorKind: c.ErrorKind, ErrorMessage: string(c.ErrorMessage)}).getError()
+	fence catalogstate.ScopeFence
 }
 
 // newProposal identifies a command that task executes.
-func (c *Client) newProposal(task *eventloop.Task, name string, body []byte) proposal {
+func (c *Client) newProposal(task *eventloop.Task, name string, body []byte) catalogstate.Proposal {
 	request := c.fencedRequests[task]
 	if request == nil {
-		return proposal{ID: c.newRequestID(), Since: c.view.GetState().Version, Name: name, Body: body}
+		return catalogstate.Proposal{ID: c.newRequestID(), Since: c.view.GetState().Version, Name: name, Body: body}
 	}
 	id := request.ID
-	if name != getCommandName(finishAdminCall{}) {
+	if name != catalogstate.GetCommandName(catalogstate.FinishAdminCall{}) {
 		hash := fnv.New64a()
 		hash.Write(append([]byte(name), body...))
 		id.Number = max(hash.Sum64(), 1)
 	}
-	return proposal{ID: id, Since: request.Version, Name: name, Body: body, Fence: request.fence}
+	return catalogstate.Proposal{ID: id, Since: request.Version, Name: name, Body: body, Fence: request.fence}
 }
 
 // runFencedCall returns the result of the first copy of request that has finished.
@@ -63,13 +38,37 @@ func (c *Client) runFencedCall(task *eventloop.Task, request *fencedRequest) (re
 	c.fencedRequests[task] = request
 	defer delete(c.fencedRequests, task)
 	// This command changes nothing. It keeps a late copy from changing the controller's memory.
-	if _, err = c.Execute(task, ReserveRevisions{}); err == nil {
+	if _, err = c.Execute(task, catalogstate.ReserveRevisions{}); err == nil {
 		reply, err = c.adminHandler(task, request.Method, request.Body)
 	}
-	if errors.Is(err, ErrUnavailable) {
+	if errors.Is(err, catalogstate.ErrUnavailable) {
 		return nil, err
 	}
-	failure := newErrorOutcome(err)
-	result, err := c.Execute(task, finishAdminCall{Reply: reply, ErrorKind: failure.ErrorKind, ErrorMessage: []byte(failure.ErrorMessage)})
-	return []byte(result.adminReply), err
+	failure := catalogstate.NewErrorOutcome(err)
+	result, err := c.Execute(task, catalogstate.FinishAdminCall{Reply: reply, ErrorKind: failure.ErrorKind, ErrorMessage: []byte(failure.ErrorMessage)})
+	return []byte(result.AdminReply), err
+}
+
+// ExecuteWithReply applies the last commands of the AdminHandler that task runs, whose result on success is the JSON of reply.
+// For a fenced call, one log entry applies commands and stores reply, so the handler never runs
+// again after they have applied. Otherwise, it executes commands in order until one fails.
+func (c *Client) ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalogstate.Command) (err error) {
+	if c.fencedRequests[task] == nil {
+		for _, command := range commands {
+			if _, err = c.Execute(task, command); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	finish := catalogstate.FinishAdminCall{Commands: make([]catalogstate.EncodedCommand, len(commands))}
+	for index, command := range commands {
+		if finish.Commands[index].Name, finish.Commands[index].Body, err = catalogstate.EncodeCommand(command); err != nil {
+			return err
+		}
+	}
+	if finish.Reply, err = json.Marshal(reply); err == nil {
+		_, err = c.Execute(task, finish)
+	}
+	return err
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -22,9 +22,6 @@ const (
 	// reportTimeout is how long a clusterReport forbids founding. No data depends on it, since the founder waits for each configured node with a disk.
 	reportTimeout = 10 * time.Second
 )
-
-// Code implements codec.Coder.
-func (c *foundCluster) Code(codec *codec.Codec) { codec.CodeJSON(c) }
 
 // bootstrapper founds a cluster together with the other coordinators, unless any node already belongs to one.
 type bootstrapper struct {
@@ -39,7 +36,7 @@ type bootstrapper struct {
 	}
 
 	// founding is the record that this node created or adopted, or nil.
-	founding *foundCluster
+	founding *catalogstate.BootstrapCluster
 	// reports has at most one element for each node. Each forbids founding.
 	reports []clusterReport
 }
@@ -98,12 +95,12 @@ func (b *bootstrapper) bootstrapCluster(task *eventloop.Task) {
 				continue
 			}
 			b.loop.RaiseActiveVersion(founding.FormatVersion)
-			task.Wait(func(resolve func()) { host.SetValue(foundingKey, encodeVersioned(founding), resolve) })
+			task.Wait(func(resolve func()) { host.SetValue(foundingKey, catalogstate.EncodeVersioned(founding), resolve) })
 			b.founding = founding
 			b.loop.JoinCluster(founding.ClusterID)
 			continue
 		}
-		group := cluster.Shard{Replicas: b.founding.listReplicas()}
+		group := cluster.Shard{Replicas: b.founding.ListReplicas()}
 		for _, replica := range group.Replicas {
 			if replica.ID.GetNode() == b.loop.ID && replica.Disk == disk && b.founding.ClusterID == b.loop.GetClusterID() {
 				host.Bootstrap(domain.CatalogShard, replica.ID, group.ListVoters(), nil)
@@ -115,9 +112,9 @@ func (b *bootstrapper) bootstrapCluster(task *eventloop.Task) {
 
 // findFounding returns a peer's founding record that names this node's disk, or a new record if
 // this node must found the cluster, or nil.
-func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
+func (b *bootstrapper) findFounding(task *eventloop.Task) *catalogstate.BootstrapCluster {
 	coordinators := b.options.Coordinators
-	founding := &foundCluster{ClusterID: b.loop.Random.Uint64()>>11 | 1, KeyPrefix: b.options.KeyPrefix, Settings: b.options.Settings}
+	founding := &catalogstate.BootstrapCluster{ClusterID: b.loop.Random.Uint64()>>11 | 1, KeyPrefix: b.options.KeyPrefix, Settings: b.options.Settings}
 	var missing []domain.NodeID
 	replies := b.probeNodes(task, coordinators)
 	for index, reply := range replies {

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestFoundingWaitsForAllCoordinators(t *testing.T) {
@@ -111,7 +112,7 @@ func TestNodeRegistersNewDiskAndStaysRemoved(t *testing.T) {
 	c := newTestCluster(t, 1)
 	gateway := c.startCluster()
 	c.waitUntil("node 20 is registered", c.startNode(20, cluster.RoleStorage).client.IsRegistered)
-	c.executeCommand(gateway, SetNodeDraining{Node: 20, IsDraining: true})
+	c.executeCommand(gateway, catalogstate.SetNodeDraining{Node: 20, IsDraining: true})
 
 	c.eraseDisk(20)
 	storage := c.startNode(20, cluster.RoleStorage)
@@ -119,7 +120,7 @@ func TestNodeRegistersNewDiskAndStaysRemoved(t *testing.T) {
 	require.Equal(t, storage.disk.disk, storage.view.GetState().FindNode(20).Disk)
 	require.True(t, storage.view.GetState().FindNode(20).IsDraining)
 
-	c.executeCommand(gateway, RemoveNode{Node: 20})
+	c.executeCommand(gateway, catalogstate.RemoveNode{Node: 20})
 	c.RunFor(5 * time.Second)
 	require.Nil(t, gateway.view.GetState().FindNode(20))
 }

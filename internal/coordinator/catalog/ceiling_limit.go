@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // ceilingLimit keeps the sequencer's ceiling from growing faster than cluster.ComputeClockRevision during one term.
@@ -18,24 +19,24 @@ type ceilingLimit struct {
 }
 
 // admitCommand reports whether the leader, whose applied state is state, may propose command at now.
-func (l *ceilingLimit) admitCommand(state *cluster.State, command Command, now time.Duration) bool {
+func (l *ceilingLimit) admitCommand(state *cluster.State, command catalogstate.Command, now time.Duration) bool {
 	if l.proposedCeiling == 0 {
 		l.proposedCeiling, l.startCeiling = state.Sequencer.Ceiling, state.Sequencer.Ceiling
 	}
 	l.proposedCeiling = max(l.proposedCeiling, state.Sequencer.Ceiling)
 	ceiling, step := l.proposedCeiling, state.GetCeilingStep()
 	switch command := command.(type) {
-	case startMember:
+	case catalogstate.StartMember:
 		if hasMemberStarted(state, command.Member) {
 			ceiling += step
 		}
-	case openEpoch:
+	case catalogstate.OpenEpoch:
 		ceiling += step
-	case raiseCeiling:
+	case catalogstate.RaiseCeiling:
 		ceiling = max(ceiling, min(command.Counter, ceiling)+step)
-	case ReserveRevisions:
+	case catalogstate.ReserveRevisions:
 		// The floor of a restore or an import is the origin of the limit.
-		if next, _, err := ApplyCommand(state, command); err == nil && next.Sequencer.Ceiling > ceiling {
+		if next, _, err := catalogstate.ApplyCommand(state, command); err == nil && next.Sequencer.Ceiling > ceiling {
 			*l = ceilingLimit{proposedCeiling: next.Sequencer.Ceiling, startCeiling: next.Sequencer.Ceiling, startTime: now}
 		}
 		return true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestRestartsDoNotOutrunTheRestoreFloor(t *testing.T) {
@@ -29,7 +30,7 @@ func startRestoredCluster(t *testing.T, c *testCluster) (gateway *testNode, chec
 	c.RunFor(time.Minute) // The time before the restore gives no credit.
 	restoreTime := c.GetTime()
 	c.runTask(gateway, func(task *eventloop.Task) {
-		for _, command := range []Command{BeginIngest{ID: 1}, ReserveRevisions{Through: floor}, FinishIngest{ID: 1, HistoryFloor: floor}} {
+		for _, command := range []catalogstate.Command{catalogstate.BeginIngest{ID: 1}, catalogstate.ReserveRevisions{Through: floor}, catalogstate.FinishIngest{ID: 1, HistoryFloor: floor}} {
 			_, err := gateway.client.Execute(task, command)
 			require.NoError(t, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -185,7 +186,7 @@ func (c *Client) maintainRegistration(task *eventloop.Task) {
 		if current != nil {
 			node.RegistrationVersion = current.RegistrationVersion
 		}
-		if _, err := c.Execute(task, registerNode{Node: node}); err != nil {
+		if _, err := c.Execute(task, catalogstate.RegisterNode{Node: node}); err != nil {
 			c.loop.Logger.Warn("node registration will be retried", "error", err)
 		} else {
 			wasRegistered = true

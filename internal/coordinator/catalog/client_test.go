@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -65,9 +66,9 @@ func TestLargeClusterFormsWithDeltas(t *testing.T) {
 		c.Schedule(c.DrawDuration(0, time.Second), func() { c.startNode(100+index, cluster.RoleStorage) })
 	}
 	c.waitUntil("all nodes are registered", func() bool { return len(gateway.view.GetState().Nodes) == nodeCount+4 })
-	var result Result
+	var result catalogstate.Result
 	for index := range domain.NodeID(shardCount) {
-		result = c.executeCommand(gateway, AddShards{FirstID: domain.ShardID(index + 1), Nodes: [][]domain.NodeID{{100 + 3*index, 101 + 3*index, 102 + 3*index}}})
+		result = c.executeCommand(gateway, catalogstate.AddShards{FirstID: domain.ShardID(index + 1), Nodes: [][]domain.NodeID{{100 + 3*index, 101 + 3*index, 102 + 3*index}}})
 	}
 	for index := range domain.NodeID(nodeCount) {
 		c.waitUntil("all views are current", func() bool { return c.nodes[100+index].view.GetState().Version >= result.Version })
@@ -96,7 +97,7 @@ func TestCompactionWaitsForRetention(t *testing.T) {
 	first, startTime := c.allocateRevision(gateway, 1), c.GetTime()
 	second := c.allocateRevision(gateway, 1)
 	require.NoError(t, compact(first))
-	require.ErrorIs(t, compact(first), ErrAlreadyCompacted)
+	require.ErrorIs(t, compact(first), catalogstate.ErrAlreadyCompacted)
 	c.RunFor(10 * time.Second)
 	c.startNode(c.waitForLeader().Loop.ID, cluster.RoleCoordinator)
 	c.waitUntil("the request takes effect", func() bool { return getCompactRevision() >= first })
@@ -106,7 +107,7 @@ func TestCompactionWaitsForRetention(t *testing.T) {
 	c.waitUntil("the maximum age takes effect", func() bool { return getCompactRevision() >= second })
 	require.GreaterOrEqual(t, c.GetTime()-startTime, time.Minute)
 
-	c.executeCommand(gateway, UpdateSettings{MinRetention: new(time.Duration(0))})
+	c.executeCommand(gateway, catalogstate.UpdateSettings{MinRetention: new(time.Duration(0))})
 	third := c.allocateRevision(gateway, 1)
 	require.NoError(t, compact(third))
 	require.Equal(t, third, getCompactRevision())
@@ -116,12 +117,12 @@ func TestIngestMovesRevisionsAboveFloor(t *testing.T) {
 	const floor = 1 << 45
 	c := newTestCluster(t, 1)
 	gateway := c.startCluster()
-	c.executeCommand(gateway, BeginIngest{ID: 7})
-	c.executeCommand(gateway, ReserveRevisions{Through: floor})
+	c.executeCommand(gateway, catalogstate.BeginIngest{ID: 7})
+	c.executeCommand(gateway, catalogstate.ReserveRevisions{Through: floor})
 	c.runTask(gateway, func(task *eventloop.Task) {
 		task.Wait(func(resolve func()) { gateway.sequencer.Advance(floor, resolve) })
 	})
-	c.executeCommand(gateway, FinishIngest{ID: 7, HistoryFloor: floor, CompactRevision: floor})
+	c.executeCommand(gateway, catalogstate.FinishIngest{ID: 7, HistoryFloor: floor, CompactRevision: floor})
 	for _, id := range c.coordinators {
 		c.crashNode(id)
 	}
@@ -143,7 +144,7 @@ func TestAdminRequestRunsOnceOnLeader(t *testing.T) {
 			callCount++
 			task.Sleep(2 * time.Second)
 			if method == "drain" {
-				_, err := client.Execute(task, SetNodeDraining{Node: 99})
+				_, err := client.Execute(task, catalogstate.SetNodeDraining{Node: 99})
 				return nil, fmt.Errorf("drain: %w", err)
 			}
 			contact := client.GetContact(10)
@@ -159,7 +160,7 @@ func TestAdminRequestRunsOnceOnLeader(t *testing.T) {
 	})
 	require.NoError(t, statusErr)
 	require.Equal(t, "node 10 true", string(body))
-	require.ErrorIs(t, drainErr, ErrInvalid)
+	require.ErrorIs(t, drainErr, catalogstate.ErrInvalid)
 	require.EqualError(t, drainErr, "drain: node 99 is not registered")
 	require.Equal(t, 2, callCount)
 
@@ -203,16 +204,16 @@ func runFaultScenario(t *testing.T, seed uint64) {
 		gateway.Loop.StartTask(func(task *eventloop.Task) {
 			for {
 				if moves := gateway.view.GetState().Moves; len(moves) > 0 {
-					for _, command := range []Command{DecideMove{moves[0].ID, cluster.MoveAborted}, FinishMove{moves[0].ID, 1}, FinishMove{moves[0].ID, 2}} {
+					for _, command := range []catalogstate.Command{catalogstate.DecideMove{Move: moves[0].ID, Phase: cluster.MoveAborted}, catalogstate.FinishMove{Move: moves[0].ID, Shard: 1}, catalogstate.FinishMove{Move: moves[0].ID, Shard: 2}} {
 						_, _ = gateway.client.Execute(task, command)
 					}
 					continue
 				}
-				result, err := gateway.client.Execute(task, StartMove{Span: podSpan, Source: 1, Destination: 2})
-				if errors.Is(err, ErrConflict) && int(gateway.view.GetState().LastMoveID) <= successCount+unknownCount {
+				result, err := gateway.client.Execute(task, catalogstate.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: 1, Destination: 2})
+				if errors.Is(err, catalogstate.ErrConflict) && int(gateway.view.GetState().LastMoveID) <= successCount+unknownCount {
 					continue // A command with an unknown outcome has started a move.
 				}
-				if errors.Is(err, ErrUnavailable) {
+				if errors.Is(err, catalogstate.ErrUnavailable) {
 					unknownCount++
 					continue
 				}
@@ -268,4 +269,9 @@ func runFaultScenario(t *testing.T, seed uint64) {
 	expectedSuccessCount, expectedAllocationCount := successCount+5, allocationCount+50
 	c.waitUntil("the cluster makes progress", func() bool { return successCount >= expectedSuccessCount && allocationCount >= expectedAllocationCount })
 	require.Empty(t, violations)
+}
+
+// newPinCommand pins span to shard, which makes its bounds route boundaries.
+func newPinCommand(span keyspace.Span, shard domain.ShardID) catalogstate.ReplaceRules {
+	return catalogstate.ReplaceRules{Span: span, Rules: []cluster.PlacementRule{{Prefix: span.Start, End: span.End, Shards: []domain.ShardID{shard}}}}
 }

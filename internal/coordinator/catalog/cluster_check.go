@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -162,7 +163,7 @@ func (k *clusterCheck) probeCatalogVoters(task *eventloop.Task, source domain.No
 		delete(k.clusterIDs, source)
 		return nil
 	}
-	state, err := applyRecords(&cluster.State{}, reply.Delta.Records)
+	state, err := catalogstate.ApplyRecords(&cluster.State{}, reply.Delta.Records)
 	if err != nil || len(state.Shards) == 0 {
 		return nil
 	}

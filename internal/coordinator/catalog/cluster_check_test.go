@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestNodesWithForeignDisksHaltAndNoOtherNodeDoes(t *testing.T) {
@@ -62,7 +63,7 @@ func TestNodesWithForeignDisksHaltAndNoOtherNodeDoes(t *testing.T) {
 				c.nodes[id] = ownNodes[id]
 				c.startNode(id, ownNodes[id].role)
 			}
-			c.executeCommand(c.nodes[10], SetNodeDraining{Node: 20, IsDraining: true})
+			c.executeCommand(c.nodes[10], catalogstate.SetNodeDraining{Node: 20, IsDraining: true})
 			require.Equal(t, clusterID, c.nodes[10].view.GetState().ClusterID)
 		})
 	}
@@ -87,7 +88,7 @@ func TestMajorityOfAReplacedClusterHalts(t *testing.T) {
 	recoveredID := cluster.DeriveClusterID(cluster.DeriveClusterID(formerID, 3, time.Time{}), 5, time.Time{})
 	require.False(t, cluster.IsReplacedCluster(recoveredID, formerID))
 	c.crashNode(20)
-	c.nodes[20].disk.values[membershipKey] = encodeVersioned(&membershipRecord{ClusterID: recoveredID})
+	c.nodes[20].disk.values[membershipKey] = catalogstate.EncodeVersioned(&membershipRecord{ClusterID: recoveredID})
 	c.eraseDisk(10)
 	for _, id := range []domain.NodeID{20, 1, 2, 3} {
 		c.startNode(id, c.nodes[id].role)

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -38,10 +39,10 @@ func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
 		c.loop.StartTask(c.runCompactions)
 	}
 	if !batch.finished.Wait(task, 2*executeTimeout) {
-		return ErrUnavailable
+		return catalogstate.ErrUnavailable
 	}
 	if batch.err == nil && (isDuplicate || revision < batch.revision) {
-		return newError(ErrAlreadyCompacted, "revision %d is not above the compaction revision %d", revision, batch.revision)
+		return catalogstate.NewError(catalogstate.ErrAlreadyCompacted, "revision %d is not above the compaction revision %d", revision, batch.revision)
 	}
 	return batch.err
 }
@@ -50,7 +51,7 @@ func (c *Client) runCompactions(task *eventloop.Task) {
 	for ; c.nextCompaction != nil; task.Sleep(compactionInterval) {
 		batch := c.nextCompaction
 		c.nextCompaction = nil
-		result, err := c.Execute(task, requestCompaction{Revision: batch.revision})
+		result, err := c.Execute(task, catalogstate.RequestCompaction{Revision: batch.revision})
 		if err == nil && c.view.GetState().CompactRevision >= batch.revision {
 			err = c.publishCompaction(task, result.Version)
 		}
@@ -81,7 +82,7 @@ func (c *Client) publishCompaction(task *eventloop.Task, version uint64) error {
 			return nil
 		}
 	}
-	return ErrUnavailable
+	return catalogstate.ErrUnavailable
 }
 
 // waitForViews reports whether the Views of requiredCount of nodes reach version within timeout.

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestCompactNeedsAMajorityOfTheSequencerMembers(t *testing.T) {
@@ -18,7 +19,7 @@ func TestCompactNeedsAMajorityOfTheSequencerMembers(t *testing.T) {
 	gateway := c.startCluster()
 	c.allocateRevision(gateway, 1)
 	members := gateway.view.GetState().Sequencer.Members
-	for index, expected := range []error{nil, ErrUnavailable} {
+	for index, expected := range []error{nil, catalogstate.ErrUnavailable} {
 		c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 			_, isPoll := message.(*pollRequest)
 			return !isPoll || from != gateway.Loop.ID || (to != members[0].Node && to != members[index].Node)
@@ -65,7 +66,7 @@ func TestConcurrentCompactionsShareOneCommand(t *testing.T) {
 			if err := gateway.client.Compact(task, revision); err == nil {
 				compacted = append(compacted, revision)
 			} else {
-				require.ErrorIs(t, err, ErrAlreadyCompacted)
+				require.ErrorIs(t, err, catalogstate.ErrAlreadyCompacted)
 			}
 			require.GreaterOrEqual(t, gateway.view.GetState().CompactRevision, revision)
 			finishedCount++

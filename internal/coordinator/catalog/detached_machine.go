@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -14,17 +15,17 @@ import (
 // DetachedMachine implements raftstore.DetachedMachine for the catalog.
 type DetachedMachine struct {
 	db    *engine.DB
-	store *store
+	store *catalogstate.Store
 }
 
 // OpenDetachedMachine opens the catalog in db.
 func OpenDetachedMachine(db *engine.DB) (*DetachedMachine, error) {
-	loaded, _, err := loadStore(db)
+	loaded, _, err := catalogstate.LoadStore(db)
 	return &DetachedMachine{db: db, store: loaded}, err
 }
 
 // GetState returns the applied state.
-func (m *DetachedMachine) GetState() *cluster.State { return m.store.state }
+func (m *DetachedMachine) GetState() *cluster.State { return m.store.State }
 
 // Apply implements raftstore.Applier.
 func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
@@ -38,13 +39,13 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 		return false, err
 	}
 	batch := m.db.NewBatch()
-	writeRecords(batch, diffStates(m.store.state, state))
+	catalogstate.WriteRecords(batch, catalogstate.DiffStates(m.store.State, state))
 	return false, errors.Join(batch.Commit(), batch.Close())
 }
 
 func readMembership(disk *rafthost.OfflineStore) (joined membershipRecord, err error) {
 	if data := disk.GetValue(membershipKey); data != nil {
-		err = decodeVersioned(data, &joined)
+		err = catalogstate.DecodeVersioned(data, &joined)
 	}
 	return joined, err
 }
@@ -64,7 +65,7 @@ func ReadFormatVersion(disk *rafthost.OfflineStore) (codec.Version, error) {
 // SetClusterID makes disk belong to the cluster id, in which version is active.
 func SetClusterID(disk *rafthost.OfflineStore, id uint64, version codec.Version) {
 	disk.RaiseActiveVersion(version)
-	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
+	disk.SetValue(membershipKey, catalogstate.EncodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
 	disk.SetValue(replacingClusterKey, nil)
 }
 

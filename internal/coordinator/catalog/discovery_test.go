@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestNodeRejoinsAfterAllCoordinatorsWereReplaced(t *testing.T) {
@@ -38,5 +39,5 @@ func TestFollowerForwardsCallsOfNodeThatCannotReachLeader(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Less(t, leader.client.GetContact(10).Silence, 2*HeartbeatInterval)
 	require.True(t, leader.client.IsLeader())
-	c.executeCommand(gateway, requestCompaction{Revision: c.allocateRevision(gateway, 1)})
+	c.executeCommand(gateway, catalogstate.RequestCompaction{Revision: c.allocateRevision(gateway, 1)})
 }

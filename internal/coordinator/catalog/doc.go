@@ -1,8 +1,6 @@
 // Package catalog replicates the cluster's metadata and keeps a copy of it on every node.
 //
-// Coordinators run the Raft group domain.CatalogShard, whose state machine applies Commands to a
-// cluster.State. A state is stored and transferred as records, one for each node, shard, route and
-// so on, so that a change costs its own size rather than the size of the cluster.
+// Coordinators run the Raft group domain.CatalogShard, whose state machine is package catalogstate.
 //
 // Every node has one Client. It founds or joins the cluster, registers the node, follows the state
 // through long polls, sends heartbeats and executes commands. On a coordinator it also runs the

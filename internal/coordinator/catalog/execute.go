@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -20,36 +21,36 @@ const (
 // Execute applies command at most once, through the catalog leader. Unless it returns
 // ErrUnavailable, which takes up to 10 seconds, the local View then includes the state that the
 // command produced or that refused it.
-func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) {
-	name, body, err := encodeCommand(command)
+func (c *Client) Execute(task *eventloop.Task, command catalogstate.Command) (catalogstate.Result, error) {
+	name, body, err := catalogstate.EncodeCommand(command)
 	if err != nil {
-		return Result{}, err
+		return catalogstate.Result{}, err
 	}
 	deadline := c.loop.GetTime() + executeTimeout
 	for c.view.GetState().Version == 0 {
 		if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
-			return Result{}, ErrUnavailable
+			return catalogstate.Result{}, catalogstate.ErrUnavailable
 		}
 	}
 	request := &executeRequest{position: c.getPosition(), Proposal: c.newProposal(task, name, body)}
 	reply, err := callLeader[*executeReply](c, task, request, deadline-c.loop.GetTime())
 	if err != nil {
-		return Result{}, err
+		return catalogstate.Result{}, err
 	}
 	if c.applyDelta(&reply.Delta); c.view.GetState().Version < reply.Outcome.Version {
-		return Result{}, ErrUnavailable
+		return catalogstate.Result{}, catalogstate.ErrUnavailable
 	}
-	return Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value, adminReply: reply.Outcome.AdminReply}, reply.Outcome.getError()
+	return catalogstate.Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value, AdminReply: reply.Outcome.AdminReply}, reply.Outcome.GetError()
 }
 
 // AnnounceStop records that this process is about to stop on purpose, so that the restart is not penalized.
 func (c *Client) AnnounceStop(task *eventloop.Task) {
-	_, _ = c.Execute(task, announceStop{Node: c.loop.ID, StartID: c.lastRequestID.Session}) // After an error, the stop counts as a failure.
+	_, _ = c.Execute(task, catalogstate.AnnounceStop{Node: c.loop.ID, StartID: c.lastRequestID.Session}) // After an error, the stop counts as a failure.
 }
 
 // StartMember implements sequencer.Catalog.
 func (c *Client) StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error) {
-	result, err := c.Execute(task, startMember{Epoch: epoch, Member: member})
+	result, err := c.Execute(task, catalogstate.StartMember{Epoch: epoch, Member: member})
 	if failpoint.IsEnabled("member-starts-from-peers") && err == nil && domain.Revision(result.Value) != c.view.GetState().Sequencer.Base {
 		counter := domain.Revision(result.Value)
 		task.Wait(func(resolve func()) {
@@ -66,17 +67,17 @@ func (c *Client) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain
 	// Another member starts at the ceiling and raises it, and a client can pass that counter on before the view has the start.
 	// A raise would then only remove the gaps. The empty reservation updates the view.
 	if known := c.view.GetState().Sequencer; known.Gap.End > 0 && counter >= known.Ceiling {
-		if _, err := c.Execute(task, ReserveRevisions{}); err != nil || c.view.GetState().Sequencer.Ceiling > known.Ceiling {
+		if _, err := c.Execute(task, catalogstate.ReserveRevisions{}); err != nil || c.view.GetState().Sequencer.Ceiling > known.Ceiling {
 			return err
 		}
 	}
-	_, err := c.Execute(task, raiseCeiling{Epoch: epoch, Counter: counter, KeepsInitialGap: keepsInitialGap})
+	_, err := c.Execute(task, catalogstate.RaiseCeiling{Epoch: epoch, Counter: counter, KeepsInitialGap: keepsInitialGap})
 	return err
 }
 
 // SealEpoch implements sequencer.Catalog.
 func (c *Client) SealEpoch(task *eventloop.Task, epoch uint64) error {
-	_, err := c.Execute(task, sealEpoch{Epoch: epoch})
+	_, err := c.Execute(task, catalogstate.SealEpoch{Epoch: epoch})
 	return err
 }
 
@@ -86,11 +87,11 @@ func (c *Client) OpenEpoch(task *eventloop.Task, previous uint64) error {
 		floor := min(cluster.ComputeClockRevision(task.Loop.GetWallTime().Add(cluster.FloorDelay)), cluster.MaxFloor)
 		task.Sleep(cluster.FloorDelay)
 		// The new epoch starts at the ceiling, which the reservation puts one step above Through.
-		if _, err := c.Execute(task, ReserveRevisions{Through: max(floor-state.GetCeilingStep(), 0)}); err != nil {
+		if _, err := c.Execute(task, catalogstate.ReserveRevisions{Through: max(floor-state.GetCeilingStep(), 0)}); err != nil {
 			return err
 		}
 	}
-	_, err := c.Execute(task, openEpoch{Previous: previous})
+	_, err := c.Execute(task, catalogstate.OpenEpoch{Previous: previous})
 	return err
 }
 
@@ -129,4 +130,11 @@ func (c *Client) selectCoordinator(previous domain.NodeID) domain.NodeID {
 		return nodes[(index+1)%len(nodes)]
 	}
 	return nodes[c.loop.Random.IntN(len(nodes))]
+}
+
+// ReserveLeases reserves count serial numbers for leases with a TTL of seconds, and returns the first.
+// The View then has every earlier reservation, also if count is zero.
+func (c *Client) ReserveLeases(task *eventloop.Task, seconds, count int64) (int64, error) {
+	result, err := c.Execute(task, catalogstate.ReserveLeases{Seconds: seconds, Count: count})
+	return int64(result.Value), err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // ErrForkedView halts a node whose View is from a history that a rollback of most coordinators has discarded. A View never moves backward.
@@ -38,7 +39,7 @@ func (m *allocatedIDs) isAheadOf(state *cluster.State) bool {
 }
 
 // updateChecksums applies records to checksumsByKey, and returns the new sum.
-func (p *publisher) updateChecksums(records []record) uint64 {
+func (p *publisher) updateChecksums(records []catalogstate.Record) uint64 {
 	sum := p.getPosition().Checksum
 	for _, change := range records {
 		sum -= p.checksumsByKey[change.Key]
@@ -64,8 +65,8 @@ func (p *publisher) lacksState(request *heartbeatRequest) bool {
 // haltIfForked takes a heartbeat whose state a leader at leaderVersion has lacked. That leader may have been deposed, or behind a follower, so it
 // repeats the heartbeat after a commit.
 func (c *Client) haltIfForked(task *eventloop.Task, request *heartbeatRequest, leaderVersion uint64) {
-	name, body, _ := encodeCommand(ReserveRevisions{}) // It always encodes, and changes nothing.
-	barrier, err := callLeader[*executeReply](c, task, &executeRequest{position: c.getPosition(), Proposal: proposal{
+	name, body, _ := catalogstate.EncodeCommand(catalogstate.ReserveRevisions{}) // It always encodes, and changes nothing.
+	barrier, err := callLeader[*executeReply](c, task, &executeRequest{position: c.getPosition(), Proposal: catalogstate.Proposal{
 		ID: c.newRequestID(), Since: leaderVersion, Name: name, Body: body,
 	}}, 2*HeartbeatInterval)
 	if err != nil || barrier.Outcome.Version == 0 {

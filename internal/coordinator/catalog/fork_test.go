@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -21,7 +22,7 @@ func TestNodeRefusesAStateThatLacksAllocatedIDs(t *testing.T) {
 	forked.Version += 100
 	c.addShards(gateway)
 	c.RunFor(time.Second)
-	change := &delta{position: position{ClusterID: forked.ClusterID, Version: forked.Version}, Records: diffStates(&cluster.State{}, &forked)}
+	change := &delta{position: position{ClusterID: forked.ClusterID, Version: forked.Version}, Records: catalogstate.DiffStates(&cluster.State{}, &forked)}
 	c.nodes[1].Run(func() { c.nodes[1].client.applyDelta(change) })
 	require.NotNil(t, c.nodes[1].view.GetState().FindShard(1))
 }
@@ -58,7 +59,7 @@ func TestNodeHaltsWithTheStateOfADiscardedHistory(t *testing.T) {
 				snapshots[id] = c.nodes[id].fs.CrashClone(vfs.CrashCloneCfg{})
 			}
 			for index := range 9 {
-				c.executeCommand(gateway, SetNodeDraining{Node: 10, IsDraining: index%2 == 0})
+				c.executeCommand(gateway, catalogstate.SetNodeDraining{Node: 10, IsDraining: index%2 == 0})
 			}
 			if test.isForgotten {
 				c.addShards(gateway)
@@ -75,7 +76,7 @@ func TestNodeHaltsWithTheStateOfADiscardedHistory(t *testing.T) {
 			}
 			leader := c.waitForLeader()
 			for index := range test.changeCount {
-				c.executeCommand(leader, UpdateSettings{ReplicaCount: new(1 + 2*(index%2))})
+				c.executeCommand(leader, catalogstate.UpdateSettings{ReplicaCount: new(1 + 2*(index%2))})
 			}
 			if c.RunFor(time.Second); test.isForgotten {
 				for _, id := range c.coordinators {

@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
@@ -133,7 +134,7 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 			Node:         cluster.Node{Roles: []cluster.Role{role}, PeerAddress: fmt.Sprintf("node%d:7000", id)},
 			Coordinators: c.coordinators, OtherNodes: c.otherNodes, KeyPrefix: "/registry", Settings: c.settings, Sequencer: node.sequencer,
 			GetReport: func() Report {
-				return Report{Process: Process{ProcessID: int(id), Command: []string{"kshard", "node"}}}
+				return Report{Process: catalogstate.Process{ProcessID: int(id), Command: []string{"kshard", "node"}}}
 			},
 		}
 		switch role {
@@ -177,7 +178,7 @@ func (c *testCluster) startHost(node *testNode) *rafthost.Host {
 
 // normalizeState encodes state without the difference between nil and empty lists.
 func normalizeState(state *cluster.State) string {
-	return string(codec.Append(nil, &delta{Records: diffStates(&cluster.State{}, state)}))
+	return string(codec.Append(nil, &delta{Records: catalogstate.DiffStates(&cluster.State{}, state)}))
 }
 
 func (c *testCluster) checkState(state *cluster.State) {
@@ -205,7 +206,7 @@ func (c *testCluster) runTask(node *testNode, body func(*eventloop.Task)) {
 	c.waitUntil("the task has ended", func() bool { return isDone })
 }
 
-func (c *testCluster) executeCommand(node *testNode, command Command) (result Result) {
+func (c *testCluster) executeCommand(node *testNode, command catalogstate.Command) (result catalogstate.Result) {
 	c.t.Helper()
 	var err error
 	c.runTask(node, func(task *eventloop.Task) { result, err = node.client.Execute(task, command) })
@@ -235,7 +236,7 @@ func (c *testCluster) waitForLeader() (leader *testNode) {
 // addShards registers storage node 20 and creates shards 1 and 2 on it.
 func (c *testCluster) addShards(through *testNode) {
 	c.waitUntil("the storage node is registered", c.startNode(20, cluster.RoleStorage).client.IsRegistered)
-	c.executeCommand(through, AddShards{FirstID: 1, Nodes: [][]domain.NodeID{{20}, {20}}})
+	c.executeCommand(through, catalogstate.AddShards{FirstID: 1, Nodes: [][]domain.NodeID{{20}, {20}}})
 }
 
 func (c *testCluster) degradeNetwork() {
@@ -246,7 +247,7 @@ func (c *testCluster) degradeNetwork() {
 func (c *testCluster) replaceReplica(through *testNode, from, to domain.NodeID) {
 	voters := through.view.GetState().Shards[0].ListVoters()
 	old := voters[slices.IndexFunc(voters, func(id domain.ReplicaID) bool { return id.GetNode() == from })]
-	c.executeCommand(through, ReplaceReplica{Shard: domain.CatalogShard, Old: old, Node: to})
+	c.executeCommand(through, catalogstate.ReplaceReplica{Shard: domain.CatalogShard, Old: old, Node: to})
 	state := through.view.GetState()
 	request := &wire.ReconfigureRequest{Version: state.Version, Voters: state.Shards[0].ListVoters()}
 	c.runTask(through, func(task *eventloop.Task) {
@@ -258,5 +259,5 @@ func (c *testCluster) replaceReplica(through *testNode, from, to domain.NodeID) 
 			task.Sleep(50 * time.Millisecond)
 		}
 	})
-	c.executeCommand(through, DropReplica{Shard: domain.CatalogShard, Replica: old})
+	c.executeCommand(through, catalogstate.DropReplica{Shard: domain.CatalogShard, Replica: old})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -22,7 +23,7 @@ func TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision(t *testing.T)
 	recoveredID := cluster.DeriveClusterID(formerID, 3, time.Unix(0, 0))
 	require.True(t, cluster.IsReplacedCluster(formerID, recoveredID))
 	c.crashNode(recoveredNode)
-	c.nodes[recoveredNode].disk.values[membershipKey] = encodeVersioned(&membershipRecord{ClusterID: recoveredID})
+	c.nodes[recoveredNode].disk.values[membershipKey] = catalogstate.EncodeVersioned(&membershipRecord{ClusterID: recoveredID})
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
 		return (from == recoveredNode) == (to == recoveredNode)
 	}

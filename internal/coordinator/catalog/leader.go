@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -52,7 +53,7 @@ type leader struct {
 	// startElapsed is the replicated elapsed time at startTime.
 	startElapsed time.Duration
 	// termTimeline has a sample per minSampleInterval of this term. It is not replicated, and no command uses it.
-	termTimeline timeline
+	termTimeline catalogstate.Timeline
 	tasks        []*eventloop.Task
 	proposals    map[domain.RequestID]pendingCall
 	adminCalls   map[domain.RequestID]*adminCall
@@ -106,12 +107,12 @@ func sortRequestIDs[T any](calls map[domain.RequestID]T) []domain.RequestID {
 }
 
 // proposeCommand proposes an idempotent command without awaiting it. It may be dropped.
-func (l *leader) proposeCommand(command Command) {
-	if err := checkCommandVersion(l.machine.publisher.state, command); err != nil {
+func (l *leader) proposeCommand(command catalogstate.Command) {
+	if err := catalogstate.CheckCommandVersion(l.machine.publisher.state, command); err != nil {
 		l.client.loop.Halt(err)
 		return
 	}
-	l.machine.group.Propose(encodeVersioned(&proposal{Name: getCommandName(command), Body: encodeJSON(command)}))
+	l.machine.group.Propose(catalogstate.EncodeVersioned(&catalogstate.Proposal{Name: catalogstate.GetCommandName(command), Body: catalogstate.EncodeJSON(command)}))
 }
 
 func (l *leader) proposeFounding(task *eventloop.Task) {
@@ -130,16 +131,16 @@ func (l *leader) recordSamples(task *eventloop.Task) {
 		task.Sleep(minSampleInterval)
 		l.getRunTime()
 		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.options.Sequencer.Allocate(0, resolve) })
-		next := sample{Elapsed: l.getElapsed(), Revision: current.Last}
+		next := catalogstate.Sample{Elapsed: l.getElapsed(), Revision: current.Last}
 		// The compaction revision itself is still readable.
-		l.termTimeline = l.termTimeline.addSample(next, c.view.GetState().CompactRevision-1)
+		l.termTimeline = l.termTimeline.AddSample(next, c.view.GetState().CompactRevision-1)
 		settings := c.view.GetState().Settings
 		interval := cmp.Or(settings.MinRetention/10, settings.MaxHistoryAge/10, maxSampleInterval)
 		if c.loop.GetTime()-lastTime < min(interval, maxSampleInterval) {
 			continue
 		}
 		lastTime = c.loop.GetTime()
-		l.proposeCommand(recordSample{Sample: next})
+		l.proposeCommand(catalogstate.RecordSample{Sample: next})
 	}
 }
 
@@ -175,10 +176,10 @@ func (c *Client) FindAge(revision domain.Revision) time.Duration {
 	samples := c.leader.termTimeline
 	if len(samples.Samples) == 0 || samples.Samples[0].Revision > revision {
 		samples.Samples = slices.Concat(c.machine.timeline.Samples, samples.Samples[:min(len(samples.Samples), 1)])
-		slices.SortFunc(samples.Samples, func(a, b sample) int { return cmp.Compare(a.Elapsed, b.Elapsed) })
+		slices.SortFunc(samples.Samples, func(a, b catalogstate.Sample) int { return cmp.Compare(a.Elapsed, b.Elapsed) })
 	}
 	samples.Elapsed = c.leader.getElapsed()
-	return samples.findAge(revision)
+	return samples.FindAge(revision)
 }
 
 // FindRevision returns the highest revision that is known to be at least age old. It returns zero
@@ -187,9 +188,9 @@ func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {
 	if !c.IsLeader() {
 		return 0
 	}
-	for _, samples := range []timeline{c.machine.timeline, c.leader.termTimeline} {
+	for _, samples := range []catalogstate.Timeline{c.machine.timeline, c.leader.termTimeline} {
 		samples.Elapsed = c.leader.getElapsed()
-		revision = max(revision, samples.findRevision(age))
+		revision = max(revision, samples.FindRevision(age))
 	}
 	// A sample that was under way at the end of an ingest may name a state that clients never saw.
 	if revision < c.view.GetState().IngestRevision {
@@ -214,17 +215,17 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 		return
 	}
 	// An entry that cannot be decoded would halt every replica.
-	command, err := decodeCommand(request.Proposal.Name, request.Proposal.Body)
+	command, err := catalogstate.DecodeCommand(request.Proposal.Name, request.Proposal.Body)
 	if err == nil {
-		err = checkCommandVersion(l.machine.publisher.state, command)
+		err = catalogstate.CheckCommandVersion(l.machine.publisher.state, command)
 	}
 	if err != nil {
-		c.loop.Reply(caller, &executeReply{Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err)})
+		c.loop.Reply(caller, &executeReply{Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: catalogstate.NewErrorOutcome(err)})
 	} else if _, isCopy := l.proposals[request.Proposal.ID]; !isCopy && !l.ceilingLimit.admitCommand(l.machine.publisher.state, command, c.loop.GetTime()) {
 		c.refuseRequest(caller) // The caller repeats the request.
-	} else if _, ok := l.machine.group.Propose(encodeVersioned(&request.Proposal)); ok {
+	} else if _, ok := l.machine.group.Propose(catalogstate.EncodeVersioned(&request.Proposal)); ok {
 		l.proposals[request.Proposal.ID] = pendingCall{caller: caller, from: request.position}
-		if _, isRaise := command.(raiseCeiling); isRaise {
+		if _, isRaise := command.(catalogstate.RaiseCeiling); isRaise {
 			l.raiseTimer.recordProposal(request.Proposal.ID, c.loop.GetTime())
 		}
 	} else {
@@ -232,12 +233,12 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 	}
 }
 
-func (l *leader) answerProposal(applied *appliedEntry) {
-	if call, ok := l.proposals[applied.id]; ok {
-		delete(l.proposals, applied.id)
-		l.raiseTimer.recordApplication(applied.id, l.client.loop.GetTime())
+func (l *leader) answerProposal(applied *catalogstate.AppliedEntry) {
+	if call, ok := l.proposals[applied.ID]; ok {
+		delete(l.proposals, applied.ID)
+		l.raiseTimer.recordApplication(applied.ID, l.client.loop.GetTime())
 		l.client.loop.Reply(call.caller, &executeReply{
-			Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: applied.outcome, Delta: l.machine.publisher.buildDelta(call.from),
+			Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: applied.Outcome, Delta: l.machine.publisher.buildDelta(call.from),
 		})
 	}
 }
@@ -285,4 +286,11 @@ func (c *Client) GetHistoryAge() time.Duration {
 		return 0
 	}
 	return c.machine.timeline.Elapsed - c.machine.timeline.Samples[0].Elapsed
+}
+
+// saveProcess proposes a record if process differs from the stored one. Every heartbeat repeats it.
+func (l *leader) saveProcess(node domain.NodeID, process catalogstate.Process) {
+	if !process.IsEqual(l.machine.processes[node]) {
+		l.proposeCommand(catalogstate.RecordProcess{Node: node, Process: process})
+	}
 }

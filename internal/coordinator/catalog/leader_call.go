@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -47,5 +48,5 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			target = c.leaderHint
 		}
 	}
-	return reply, ErrUnavailable
+	return reply, catalogstate.ErrUnavailable
 }

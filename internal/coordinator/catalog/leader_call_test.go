@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestRedirectToTheLeaderOfAnEarlierTermIsIgnored(t *testing.T) {
@@ -23,7 +24,7 @@ func TestRedirectToTheLeaderOfAnEarlierTermIsIgnored(t *testing.T) {
 		follower.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusNotLeader, Leader: formerLeader, Term: 1}})
 	})
 	c.RunFor(2 * time.Second)
-	command := requestCompaction{Revision: c.allocateRevision(gateway, 1)}
+	command := catalogstate.RequestCompaction{Revision: c.allocateRevision(gateway, 1)}
 	c.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
 		require.NotEqualValues(t, formerLeader, to)
 		return true
@@ -38,7 +39,7 @@ func TestCallsLeaveAFormerLeaderThatAnswersOnlyPings(t *testing.T) {
 	gateway := c.startCluster()
 	c.RunFor(2 * time.Second)
 	formerLeader := c.waitForLeader().Loop.ID
-	command := requestCompaction{Revision: c.allocateRevision(gateway, 1)}
+	command := catalogstate.RequestCompaction{Revision: c.allocateRevision(gateway, 1)}
 	require.Equal(t, formerLeader, gateway.client.leaderHint)
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		switch message.(type) {

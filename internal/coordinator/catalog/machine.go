@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -24,35 +25,35 @@ type Group interface {
 type machine struct {
 	client *Client
 	group  Group
-	// store belongs to Apply. The loop sees its contents through the fields below.
-	store     *store
+	// Store belongs to Apply. The loop sees its contents through the fields below.
+	store     *catalogstate.Store
 	publisher *publisher
-	timeline  timeline
+	timeline  catalogstate.Timeline
 	// timelineTime is the local time at which timeline.Elapsed was loaded or applied.
 	timelineTime time.Duration
-	processes    map[domain.NodeID]Process
+	processes    map[domain.NodeID]catalogstate.Process
 }
 
 // NewMachine returns the state machine for the local replica of domain.CatalogShard. The group has
 // no seed: its first command carries the founding record.
 func (c *Client) NewMachine(group Group, db *engine.DB) (raftgroup.Machine, error) {
-	loaded, records, err := loadStore(db)
+	loaded, records, err := catalogstate.LoadStore(db)
 	if err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	m := &machine{
-		client: c, group: group, store: loaded, timeline: loaded.timeline, timelineTime: c.loop.GetTime(), processes: loaded.loadedProcesses,
-		publisher: newPublisher(c.loop, group, loaded.state, records),
+		client: c, group: group, store: loaded, timeline: loaded.Timeline, timelineTime: c.loop.GetTime(), processes: loaded.LoadedProcesses,
+		publisher: newPublisher(c.loop, group, loaded.State, records),
 	}
 	c.machine = m
-	c.loop.RaiseActiveVersion(loaded.state.GetFormatVersion())
+	c.loop.RaiseActiveVersion(loaded.State.GetFormatVersion())
 	m.client.triggerPublish()
 	return m, nil
 }
 
 // Apply implements raftgroup.Machine.
 func (m *machine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error) {
-	applied, err := m.store.applyEntry(batch, entry.Index, entry.Data)
+	applied, err := m.store.ApplyEntry(batch, entry.Index, entry.Data)
 	if err != nil {
 		return nil, fmt.Errorf("apply catalog entry %d: %w", entry.Index, err)
 	}
@@ -61,20 +62,20 @@ func (m *machine) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error)
 
 // OnApplied implements raftgroup.Machine.
 func (m *machine) OnApplied(_ raftstore.Entry, result any) {
-	applied := result.(*appliedEntry)
-	if applied.timeline.Elapsed != m.timeline.Elapsed {
+	applied := result.(*catalogstate.AppliedEntry)
+	if applied.Timeline.Elapsed != m.timeline.Elapsed {
 		m.timelineTime = m.client.loop.GetTime()
 	}
-	m.timeline = applied.timeline
-	if leader := m.client.leader; leader != nil && m.publisher.state.IsIngesting && !applied.state.IsIngesting {
+	m.timeline = applied.Timeline
+	if leader := m.client.leader; leader != nil && m.publisher.state.IsIngesting && !applied.State.IsIngesting {
 		leader.termTimeline.Samples = nil // See FinishIngest.
 	}
-	if applied.process != nil {
-		m.processes[applied.process.Node] = applied.process.Process
+	if applied.Process != nil {
+		m.processes[applied.Process.Node] = applied.Process.Process
 	}
-	if len(applied.records) > 0 {
-		m.client.loop.RaiseActiveVersion(applied.state.GetFormatVersion())
-		m.publisher.publishChange(applied.state, applied.records)
+	if len(applied.Records) > 0 {
+		m.client.loop.RaiseActiveVersion(applied.State.GetFormatVersion())
+		m.publisher.publishChange(applied.State, applied.Records)
 		m.client.triggerPublish()
 	}
 	if leader := m.client.leader; leader != nil {
@@ -139,7 +140,7 @@ func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
 		c.machine.publisher.handlePoll(caller, request)
 	case request.Version < state.Version && (request.Version == 0 || request.IsImmediate) && !c.hasOtherDisk(state):
 		// The coordinators that the caller knows may all have been replaced. The state names their successors.
-		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: diffStates(&cluster.State{}, state)}})
+		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: catalogstate.DiffStates(&cluster.State{}, state)}})
 	default:
 		c.loop.Reply(caller, &pollReply{})
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // The keys of the node-level records.
@@ -38,7 +39,7 @@ func (m *membershipRecord) Code(c *codec.Codec) {
 func (c *Client) loadMembership() error {
 	var joined membershipRecord
 	if data := c.options.Host.GetValue(membershipKey); data != nil {
-		if err := decodeVersioned(data, &joined); err != nil {
+		if err := catalogstate.DecodeVersioned(data, &joined); err != nil {
 			return fmt.Errorf("read the cluster ID: %w", err)
 		}
 	}
@@ -49,8 +50,8 @@ func (c *Client) loadMembership() error {
 	c.loop.JoinCluster(joined.ClusterID)
 	c.loop.RaiseActiveVersion(joined.FormatVersion)
 	if data := c.options.Host.GetValue(foundingKey); data != nil {
-		c.bootstrapper.founding = &foundCluster{}
-		if err := decodeVersioned(data, c.bootstrapper.founding); err != nil {
+		c.bootstrapper.founding = &catalogstate.BootstrapCluster{}
+		if err := catalogstate.DecodeVersioned(data, c.bootstrapper.founding); err != nil {
 			return fmt.Errorf("read the founding record: %w", err)
 		}
 		c.loop.JoinCluster(c.bootstrapper.founding.ClusterID)
@@ -72,7 +73,7 @@ func (c *Client) saveMembership() {
 	if host == nil || (c.clusterID == 0 && version == 0) {
 		return
 	}
-	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: version})
+	data := catalogstate.EncodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: version})
 	if !bytes.Equal(data, host.GetValue(membershipKey)) {
 		host.SetValue(membershipKey, data, func() {})
 	}

@@ -3,13 +3,11 @@ package catalog
 import (
 	"time"
 
-	"errors"
-	"slices"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -36,56 +34,14 @@ func (m *position) Code(c *codec.Codec) {
 type delta struct {
 	position
 	Base    uint64
-	Records []record
+	Records []catalogstate.Record
 }
 
 // Code implements codec.Coder.
 func (m *delta) Code(c *codec.Codec) {
 	m.position.Code(c)
 	codec.CodeInt(c, &m.Base)
-	codec.CodeList(c, &m.Records, (*record).Code)
-}
-
-// outcome is the result of a command or of an admin request.
-type outcome struct {
-	Version uint64
-	Value   uint64
-	// ErrorKind is an index in errorKinds.
-	ErrorKind uint8
-	// ErrorMessage is empty on success.
-	ErrorMessage string
-	// AdminReply belongs to finishAdminCall.
-	AdminReply string
-}
-
-// Code implements codec.Coder.
-func (m *outcome) Code(c *codec.Codec) {
-	codec.CodeInt(c, &m.Version)
-	codec.CodeInt(c, &m.Value)
-	codec.CodeInt(c, &m.ErrorKind)
-	c.CodeString(&m.ErrorMessage)
-	if c.RequireVersion(codec.Version5, m.AdminReply != "") {
-		c.CodeString(&m.AdminReply)
-	}
-}
-
-func newErrorOutcome(err error) outcome {
-	if err == nil {
-		return outcome{}
-	}
-	kind := slices.IndexFunc(errorKinds, func(kind error) bool { return errors.Is(err, kind) })
-	return outcome{ErrorKind: uint8(max(kind, 0)), ErrorMessage: err.Error()}
-}
-
-func (m *outcome) getError() error {
-	if m.ErrorMessage == "" {
-		return nil
-	}
-	err := &commandError{message: m.ErrorMessage}
-	if int(m.ErrorKind) < len(errorKinds) {
-		err.kind = errorKinds[m.ErrorKind]
-	}
-	return err
+	codec.CodeList(c, &m.Records, (*catalogstate.Record).Code)
 }
 
 // pollRequest asks any catalog replica for a state newer than the sender's.
@@ -122,30 +78,10 @@ func (m *pollReply) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*pollReply) GetKind() wire.Kind { return 71 }
 
-// proposal is a command with what makes it apply at most once.
-type proposal struct {
-	// ID is zero for a command that the leader proposes once and that nobody awaits.
-	ID domain.RequestID
-	// Since is a catalog version from before the first attempt.
-	Since uint64
-	Name  string
-	Body  []byte
-	Fence scopeFence
-}
-
-// Code implements codec.Coder.
-func (m *proposal) Code(c *codec.Codec) {
-	m.ID.Code(c)
-	codec.CodeInt(c, &m.Since)
-	c.CodeString(&m.Name)
-	c.CodeBytes(&m.Body)
-	m.Fence.Code(c)
-}
-
 // executeRequest asks the catalog leader to commit a command.
 type executeRequest struct {
 	position
-	Proposal proposal
+	Proposal catalogstate.Proposal
 }
 
 // Code implements codec.Coder.
@@ -160,7 +96,7 @@ func (*executeRequest) GetKind() wire.Kind { return 72 }
 // executeReply answers an executeRequest. Delta includes the command's effect.
 type executeReply struct {
 	wire.Header
-	Outcome outcome
+	Outcome catalogstate.Outcome
 	Delta   delta
 }
 
@@ -176,7 +112,7 @@ func (*executeReply) GetKind() wire.Kind { return 73 }
 
 // Report is what a node tells the catalog leader in each heartbeat.
 type Report struct {
-	Process
+	catalogstate.Process
 	// IsLowOnSpace precedes IsNearFull, at which shards refuse growth.
 	IsLowOnSpace, IsNearFull bool
 	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
@@ -279,7 +215,7 @@ type adminRequest struct {
 	ID     domain.RequestID
 	Method string
 	Body   []byte
-	// StartVersion and ClientVersion are those of scopeFence. They are zero before format version 5.
+	// StartVersion and ClientVersion are those of ScopeFence. They are zero before format version 5.
 	StartVersion, ClientVersion uint64
 }
 
@@ -298,10 +234,10 @@ func (m *adminRequest) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*adminRequest) GetKind() wire.Kind { return 76 }
 
-// adminReply answers an adminRequest.
+// AdminReply answers an adminRequest.
 type adminReply struct {
 	wire.Header
-	Outcome outcome
+	Outcome catalogstate.Outcome
 	Body    []byte
 	Delta   delta
 }
@@ -336,7 +272,7 @@ type probeReply struct {
 	// ClusterID is not zero if the node knows of a cluster.
 	ClusterID uint64
 	// Founding is the node's founding record, or nil.
-	Founding *foundCluster
+	Founding *catalogstate.BootstrapCluster
 	// MaxVersion is Options.MaxVersion.
 	MaxVersion codec.Version `json:",omitempty"`
 }

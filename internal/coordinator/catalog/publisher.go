@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -55,7 +56,7 @@ type publisher struct {
 	sweepTimer    *eventloop.Timer
 }
 
-func newPublisher(loop *eventloop.Loop, group Group, state *cluster.State, records []record) *publisher {
+func newPublisher(loop *eventloop.Loop, group Group, state *cluster.State, records []catalogstate.Record) *publisher {
 	p := &publisher{
 		loop: loop, group: group, state: state, urgentVersion: state.Version,
 		values: map[string][]byte{}, deltas: map[uint64]delta{}, checksums: []uint64{0}, checksumsByKey: map[string]uint64{},
@@ -64,7 +65,7 @@ func newPublisher(loop *eventloop.Loop, group Group, state *cluster.State, recor
 		p.values[stored.Key] = stored.Value
 	}
 	// Replicas may have stored a record with different releases, whose encodings differ.
-	p.checksums[0] = p.updateChecksums(diffStates(&cluster.State{}, state))
+	p.checksums[0] = p.updateChecksums(catalogstate.DiffStates(&cluster.State{}, state))
 	p.triggerUrgent = loop.NewTrigger(func() { p.answerPolls(func(poll heldPoll) bool { return p.isUrgent(poll.request) }) })
 	p.sweepTimer = loop.RunEvery(pollSweepInterval, func() {
 		p.answerPolls(func(poll heldPoll) bool { return loop.GetTime()-poll.arrivalTime >= pollHoldTime })
@@ -83,7 +84,7 @@ func (p *publisher) close() {
 }
 
 // publishChange installs the next version, which differs from the current one by records.
-func (p *publisher) publishChange(next *cluster.State, records []record) {
+func (p *publisher) publishChange(next *cluster.State, records []catalogstate.Record) {
 	previous, checksum := p.state, p.updateChecksums(records)
 	keys := make([]string, len(records))
 	for index, change := range records {
@@ -132,7 +133,7 @@ func (p *publisher) buildDelta(from position) delta {
 	}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		result.Records = append(result.Records, record{Key: key, Value: p.values[key]})
+		result.Records = append(result.Records, catalogstate.Record{Key: key, Value: p.values[key]})
 	}
 	p.deltas[result.Base] = result
 	return result

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // A starting node may get its first state from another removed node, or from its own former catalog replica.
@@ -18,7 +19,7 @@ func TestRemovedNodeRejoinsAfterAStaleFirstState(t *testing.T) {
 	c.waitUntil("the storage node is registered", c.startNode(20, cluster.RoleStorage).client.IsRegistered)
 	stale := c.nodes[20].view.GetState()
 	c.crashNode(20)
-	c.executeCommand(gateway, RemoveNode{Node: 20})
+	c.executeCommand(gateway, catalogstate.RemoveNode{Node: 20})
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != 20 && to != 20 }
 	node := c.startNode(20, cluster.RoleStorage)
 	node.Run(func() { node.client.publishState(stale, 0) })

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -128,7 +129,7 @@ func (c *Client) applyDelta(change *delta) bool {
 	case change.Base == 0:
 		base = &cluster.State{}
 	}
-	state, err := applyRecords(base, change.Records)
+	state, err := catalogstate.ApplyRecords(base, change.Records)
 	if err != nil {
 		c.logThrottled("cannot decode the catalog state; run the same kshard version on all nodes", "error", err)
 		return false

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func TestLeaderChangesDoNotDelayTheTimeline(t *testing.T) {
@@ -28,12 +29,12 @@ func TestLeaderChangesDoNotDelayTheTimeline(t *testing.T) {
 func TestTimeDuringAnIngestHasNoRevision(t *testing.T) {
 	c := newTestCluster(t, 1)
 	gateway := c.startCluster()
-	c.executeCommand(gateway, BeginIngest{ID: 1})
+	c.executeCommand(gateway, catalogstate.BeginIngest{ID: 1})
 	c.allocateRevision(gateway, 1)
 	c.RunFor(time.Minute)
 	revision := c.allocateRevision(gateway, 1)
 	c.RunFor(5 * time.Second)
-	c.executeCommand(gateway, FinishIngest{ID: 1, Revision: revision})
+	c.executeCommand(gateway, catalogstate.FinishIngest{ID: 1, Revision: revision})
 	c.RunFor(2 * time.Second)
 	leader := c.waitForLeader().client
 	require.Zero(t, leader.FindRevision(30*time.Second))

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -30,7 +31,7 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 	} else if err == nil {
 		body, err = client.CallAdmin(task, request.Method, request.Body, forwardTimeout)
 	}
-	if errors.Is(err, catalog.ErrUnavailable) {
+	if errors.Is(err, catalogstate.ErrUnavailable) {
 		err = admin.MarkRetryable(err)
 	} else if refusal, isSuperseded := errors.AsType[catalog.SupersededError](err); isSuperseded {
 		err = admin.MarkSuperseded(err, refusal.RefusalVersion)
@@ -124,12 +125,12 @@ func (c *adminController) getStatus(task *eventloop.Task, request admin.StatusRe
 }
 
 // executeCommands runs the commands in order, but none if the current state would refuse any.
-func (c *adminController) executeCommands(task *eventloop.Task, commands ...catalog.Command) (err error) {
+func (c *adminController) executeCommands(task *eventloop.Task, commands ...catalogstate.Command) (err error) {
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
 	for _, command := range commands {
-		if state, _, err = catalog.ApplyCommand(state, command); err != nil {
+		if state, _, err = catalogstate.ApplyCommand(state, command); err != nil {
 			return err
 		}
 	}

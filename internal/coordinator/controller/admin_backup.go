@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func (c *adminController) findRevision(_ *eventloop.Task, request admin.FindRevisionRequest) (domain.Revision, error) {
@@ -27,12 +27,12 @@ func (c *adminController) removeBackup(task *eventloop.Task, request admin.Remov
 	state := c.View.GetState()
 	if index := state.FindContinuousBackup(request.ArchiveID); index >= 0 {
 		reply.Cancelled = []string{fmt.Sprintf("the history hold and the monitoring of the continuous backup to %q", state.ContinuousBackups[index].Location)}
-		err = c.Catalog.ExecuteWithReply(task, reply, catalog.RemoveContinuousBackup{ArchiveID: request.ArchiveID})
+		err = c.Catalog.ExecuteWithReply(task, reply, catalogstate.RemoveContinuousBackup{ArchiveID: request.ArchiveID})
 	}
 	return reply, err
 }
 
 func (c *adminController) recordBackup(task *eventloop.Task, request admin.RecordBackupRequest) (struct{}, error) {
-	_, err := c.Catalog.Execute(task, catalog.RecordBackup{UnixTime: request.StartTime.Unix()})
+	_, err := c.Catalog.Execute(task, catalogstate.RecordBackup{UnixTime: request.StartTime.Unix()})
 	return struct{}{}, err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -22,7 +22,7 @@ func (c *adminController) enterIndexScope(task *eventloop.Task, request admin.In
 	}
 	index, err := request.ResolveIndex(state.GetLayout())
 	if err == nil {
-		c.Catalog.EnterAdminScope(task, catalog.AdminScope{Object: "index of " + index.String()})
+		c.Catalog.EnterAdminScope(task, catalogstate.AdminScope{Object: "index of " + index.String()})
 	}
 	return index, err
 }
@@ -33,7 +33,7 @@ func (c *adminController) addIndex(task *eventloop.Task, request admin.IndexRequ
 		return admin.Goal{}, err
 	}
 	goal := admin.Goal{Index: &index, Warnings: c.listEmptyTargetWarnings(task, admin.Target{Name: request.Resource}, index.GetSpan())}
-	return goal, c.Catalog.ExecuteWithReply(task, goal, catalog.SetIndex{Index: index})
+	return goal, c.Catalog.ExecuteWithReply(task, goal, catalogstate.SetIndex{Index: index})
 }
 
 func (c *adminController) removeIndex(task *eventloop.Task, request admin.IndexRequest) (removed *domain.Index, err error) {
@@ -44,7 +44,7 @@ func (c *adminController) removeIndex(task *eventloop.Task, request admin.IndexR
 	if slices.Contains(c.View.GetState().ListIndexes(), index) {
 		removed = &index
 	}
-	return removed, c.Catalog.ExecuteWithReply(task, removed, catalog.SetIndex{Index: index, IsRemoved: true})
+	return removed, c.Catalog.ExecuteWithReply(task, removed, catalogstate.SetIndex{Index: index, IsRemoved: true})
 }
 
 func (c *adminController) listIndexes(task *eventloop.Task, _ struct{}) ([]admin.Index, error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -49,7 +49,7 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 			return admin.Goal{}, fmt.Errorf("%d replicas need as many storage nodes, but only %d are live and neither draining nor nearly full; start more nodes", replicaCount, len(hosts))
 		}
 	}
-	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]domain.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
+	command := catalogstate.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]domain.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
 	goal := admin.Goal{AddedShard: command.FirstID}
 	err := c.Catalog.ExecuteWithReply(task, goal, command)
 	c.groups.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
@@ -74,7 +74,7 @@ func (c *adminController) removeShard(task *eventloop.Task, request admin.ShardR
 			goal.Warnings = append(goal.Warnings, fmt.Sprintf("cleared the rule for %v, which named only shard %d", rule.GetSpan(), request.Shard))
 		}
 	}
-	command := catalog.DrainShard{Shard: request.Shard}
+	command := catalogstate.DrainShard{Shard: request.Shard}
 	return goal, c.executeCommands(task, command)
 }
 
@@ -104,15 +104,15 @@ func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequ
 	if err != nil {
 		return admin.Goal{}, err
 	}
-	return admin.Goal{DrainedNode: request.Node}, c.executeCommands(task, catalog.SetNodeDraining{Node: request.Node, IsDraining: true})
+	return admin.Goal{DrainedNode: request.Node}, c.executeCommands(task, catalogstate.SetNodeDraining{Node: request.Node, IsDraining: true})
 }
 
 func (c *adminController) removeNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
 	if state := c.View.GetState(); state.FindNode(request.Node) == nil && slices.Contains(state.RemovedNodes, request.Node) {
 		return admin.Goal{RemovedNode: request.Node}, nil
 	}
-	command := catalog.RemoveNode{Node: request.Node}
-	if _, _, err := catalog.ApplyCommand(c.View.GetState(), command); err != nil {
+	command := catalogstate.RemoveNode{Node: request.Node}
+	if _, _, err := catalogstate.ApplyCommand(c.View.GetState(), command); err != nil {
 		return admin.Goal{}, err
 	}
 	// A running node would register again. One that has just stopped still counts as live.

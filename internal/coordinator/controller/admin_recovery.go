@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -40,7 +40,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 	if request.Confirmation != plan.Confirmation {
 		return plan, fmt.Errorf("the confirmation %q is not that of the current plan; run the command without --confirm", request.Confirmation)
 	}
-	command := catalog.RecoverShard{
+	command := catalogstate.RecoverShard{
 		Shard: shard.ID, Source: source.ID, SourceTerm: source.LastTerm, SourceIndex: source.LastIndex, Nodes: plan.Nodes,
 		IsFilling: request.IsFilling, Confirmation: request.Confirmation,
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -62,9 +62,9 @@ func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target
 	goal := admin.Goal{Warnings: c.listEmptyTargetWarnings(task, target, span)}
 	c.planLock.acquire(task)
 	defer c.planLock.release()
-	previous, command := c.View.GetState(), catalog.ReplaceRules{Span: span, Rules: rules}
+	previous, command := c.View.GetState(), catalogstate.ReplaceRules{Span: span, Rules: rules}
 	// The goal comes from this state, since the view lacks rules if a receipt answers command after a cancellation.
-	state, _, err := catalog.ApplyCommand(previous, command)
+	state, _, err := catalogstate.ApplyCommand(previous, command)
 	if err != nil {
 		return admin.Goal{}, err
 	}
@@ -126,8 +126,8 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 	c.Catalog.EnterAdminScope(task, c.newRuleScope(span))
 	c.planLock.acquire(task)
 	defer c.planLock.release()
-	state, command := c.View.GetState(), catalog.ReplaceRules{Span: span}
-	if _, _, err = catalog.ApplyCommand(state, command); err != nil {
+	state, command := c.View.GetState(), catalogstate.ReplaceRules{Span: span}
+	if _, _, err = catalogstate.ApplyCommand(state, command); err != nil {
 		return nil, err
 	}
 	for _, rule := range describeRules(state) {
@@ -148,8 +148,8 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
-	var commands []catalog.Command
-	addCommand := func(command catalog.Command, format string, arguments ...any) {
+	var commands []catalogstate.Command
+	addCommand := func(command catalogstate.Command, format string, arguments ...any) {
 		commands, reply.Cancelled = append(commands, command), append(reply.Cancelled, fmt.Sprintf(format, arguments...))
 	}
 	isAffected := func(cluster.Move) bool { return false }
@@ -159,7 +159,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		var reservedShards []domain.ShardID
 		for _, rule := range describeRules(state) {
 			if rule.Overlaps(span) && !rule.IsSatisfied {
-				addCommand(catalog.ReplaceRules{Span: rule.Span}, "the %s rule for %v", rule.Kind, rule.Span)
+				addCommand(catalogstate.ReplaceRules{Span: rule.Span}, "the %s rule for %v", rule.Kind, rule.Span)
 				if rule.Kind == admin.RuleReserve {
 					reservedShards = append(reservedShards, rule.Shards...)
 				}
@@ -173,7 +173,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		if err != nil || !shard.IsDraining {
 			return reply, err
 		}
-		addCommand(catalog.SetShardDraining{Shard: shard.ID}, "the removal of shard %d", shard.ID)
+		addCommand(catalogstate.SetShardDraining{Shard: shard.ID}, "the removal of shard %d", shard.ID)
 		isAffected = func(move cluster.Move) bool { return move.Source == shard.ID }
 	default:
 		var node *cluster.Node
@@ -181,17 +181,17 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 			return reply, err
 		}
 		if node.IsDraining {
-			addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
+			addCommand(catalogstate.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
 		}
 		if failures := c.nodes.getFailures(*node); failures.Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
 			c.nodes.forgetFailures(node.ID)
 			defer func() {
-				if errors.Is(err, catalog.ErrSuperseded) {
+				if errors.Is(err, catalogstate.ErrSuperseded) {
 					c.nodes.failures[node.ID] = failures
 				}
 			}()
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
-			commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
+			commands = append(commands, catalogstate.SetNodeFailures{Updates: []catalogstate.FailureUpdate{{Node: node.ID}}})
 		}
 	}
 	// The aborts precede commands, because reply depends on their outcomes. planLock keeps the moves from restarting.
@@ -200,7 +200,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 			continue
 		}
 		// The abort loses to a commit that reaches the catalog first.
-		if _, err := c.Catalog.Execute(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}); errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrSuperseded) {
+		if _, err := c.Catalog.Execute(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}); errors.Is(err, catalogstate.ErrUnavailable) || errors.Is(err, catalogstate.ErrSuperseded) {
 			return reply, err
 		} else if err == nil {
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("move %d of %v to shard %d", move.ID, move.Span, move.Destination))

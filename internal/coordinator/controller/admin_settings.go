@@ -6,18 +6,18 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func (c *adminController) setBalancer(task *eventloop.Task, request admin.BalancerRequest) (struct{}, error) {
 	c.Catalog.EnterAdminScope(task, balancerScope)
-	return struct{}{}, c.executeCommands(task, catalog.UpdateSettings{IsBalancerEnabled: &request.IsEnabled})
+	return struct{}{}, c.executeCommands(task, catalogstate.UpdateSettings{IsBalancerEnabled: &request.IsEnabled})
 }
 
 func (c *adminController) updateSettings(task *eventloop.Task, request admin.SettingsRequest) (admin.Settings, error) {
 	if request != (admin.SettingsRequest{}) {
 		c.Catalog.EnterAdminScope(task, settingsScope)
-		command := catalog.UpdateSettings{ReplicaCount: request.ReplicaCount, MinRetention: request.MinRetention, MaxHistoryAge: request.MaxHistoryAge}
+		command := catalogstate.UpdateSettings{ReplicaCount: request.ReplicaCount, MinRetention: request.MinRetention, MaxHistoryAge: request.MaxHistoryAge}
 		if err := c.executeCommands(task, command); err != nil {
 			return admin.Settings{}, err
 		}

@@ -34,6 +34,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -41,11 +42,11 @@ import (
 type Catalog interface {
 	AddLeadershipListener(listener func(isLeader bool))
 	SetAdminHandler(handler catalog.AdminHandler)
-	EnterAdminScope(task *eventloop.Task, scope catalog.AdminScope)
-	Execute(task *eventloop.Task, command catalog.Command) (catalog.Result, error)
-	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalog.Command) error
+	EnterAdminScope(task *eventloop.Task, scope catalogstate.AdminScope)
+	Execute(task *eventloop.Task, command catalogstate.Command) (catalogstate.Result, error)
+	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalogstate.Command) error
 	GetContact(node domain.NodeID) catalog.Contact
-	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalog.NodeVersion
+	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalogstate.NodeVersion
 	FindRevision(age time.Duration) domain.Revision
 	FindAge(revision domain.Revision) time.Duration
 	GetHistoryAge() time.Duration
@@ -132,7 +133,7 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 	})
 	options.Catalog.SetAdminHandler(func(task *eventloop.Task, method string, body []byte) ([]byte, error) {
 		if r.current == nil {
-			return nil, catalog.ErrUnavailable
+			return nil, catalogstate.ErrUnavailable
 		}
 		return r.current.admin.serveAdmin(task, method, body)
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -63,7 +63,7 @@ func listDeletionSteps(state *cluster.State) (keys []deletionStepKey) {
 
 func (c *deletionController) synchronizeTasks(state *cluster.State) {
 	c.steps.synchronize(c.loop, listDeletionSteps(state), func(task *eventloop.Task, key deletionStepKey) {
-		var command catalog.Command = catalog.DecideDeletion{ID: key.id}
+		var command catalogstate.Command = catalogstate.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
 			timeout := deletionDecisionTimeout
 			if key.id <= c.startVersion {
@@ -74,7 +74,7 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 			defer delete(c.progressDeadlines, key)
 			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
 			c.waitForOtherShards(task, key.id)
-			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}
+			command = catalogstate.FinishDeletion{ID: key.id, Shard: key.shard}
 		}
 		c.commitCommand(task, command)
 	})

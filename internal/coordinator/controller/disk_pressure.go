@@ -5,7 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -44,16 +44,16 @@ func (c *diskController) relieveDiskPressure(task *eventloop.Task) {
 				escalated = append(escalated, shard.ID)
 			}
 		}
-		c.compactShards(task, requested, catalog.ForceCompaction{IsRequestedOnly: true})
-		c.compactShards(task, escalated, catalog.ForceCompaction{Age: pressureRetention})
+		c.compactShards(task, requested, catalogstate.ForceCompaction{IsRequestedOnly: true})
+		c.compactShards(task, escalated, catalogstate.ForceCompaction{Age: pressureRetention})
 	}
 }
 
-func (c *diskController) compactShards(task *eventloop.Task, shards []domain.ShardID, compaction catalog.ForceCompaction) {
+func (c *diskController) compactShards(task *eventloop.Task, shards []domain.ShardID, compaction catalogstate.ForceCompaction) {
 	if len(shards) == 0 {
 		return
 	}
 	c.loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
 		"shards", shards, "older_than", compaction.Age, "is_requested_only", compaction.IsRequestedOnly)
-	c.tryCommand(task, catalog.CompactShards{ForceCompaction: compaction, Shards: shards})
+	c.tryCommand(task, catalogstate.CompactShards{ForceCompaction: compaction, Shards: shards})
 }

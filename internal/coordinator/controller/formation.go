@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -30,7 +30,7 @@ func (c *formationController) formCluster(task *eventloop.Task) {
 		if state.Version == 0 || len(hosts) < settings.ReplicaCount || !isComplete {
 			continue
 		}
-		command := catalog.AddShards{FirstID: state.LastShardID + 1}
+		command := catalogstate.AddShards{FirstID: state.LastShardID + 1}
 		for range max(settings.InitialShardCount, 1) {
 			command.Nodes = append(command.Nodes, placement.SelectNodes(hosts, nil, settings.ReplicaCount))
 		}

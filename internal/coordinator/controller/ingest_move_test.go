@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -32,7 +32,7 @@ func (c *testCluster) dropMessagesWithText(text string) {
 func (c *testCluster) startPodMove() {
 	source := c.getState().Routing.FindRoute(podKey).Shard
 	c.runTask(func(task *eventloop.Task) {
-		_, err := c.nodes[gatewayID].Catalog.Execute(task, catalog.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: source, Destination: 3 - source})
+		_, err := c.nodes[gatewayID].Catalog.Execute(task, catalogstate.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: source, Destination: 3 - source})
 		require.NoError(c.t, err)
 	})
 }

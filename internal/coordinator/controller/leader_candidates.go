@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -128,7 +129,7 @@ func (c *leaderController) publishSlowNodes(task *eventloop.Task) {
 	for ; ; task.Sleep(leaderInterval) {
 		for _, node := range c.View.GetState().Nodes {
 			resource := c.getCandidate(node.ID).detector.SlowResource
-			if resource != node.SlowResource && c.tryCommand(task, catalog.SetSlowResource{Node: node.ID, Resource: resource}) {
+			if resource != node.SlowResource && c.tryCommand(task, catalogstate.SetSlowResource{Node: node.ID, Resource: resource}) {
 				sample := c.Catalog.GetContact(node.ID).Report.Latencies
 				c.loop.Logger.Warn("node speed changed", "measured_node", node.ID, "slow_resource", resource,
 					"cpu_latency", sample.CPU, "disk_latency", sample.Disk, "network_latency", sample.Network)

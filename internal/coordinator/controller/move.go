@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -119,7 +119,7 @@ func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
 		return
 	}
 	defer delete(c.isFencing, move.ID)
-	decision := catalog.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
+	decision := catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
 	if failure := c.copySpan(task, move); failure != nil {
 		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
 		c.groups.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
@@ -312,5 +312,5 @@ func (c *moveController) finishMove(task *eventloop.Task, move cluster.Move, sha
 	if step == wire.StepActivate {
 		c.logActivation(move, startTime)
 	}
-	c.commitCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard})
+	c.commitCommand(task, catalogstate.FinishMove{Move: move.ID, Shard: shard})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const podKey = "/registry/pods/default/web"
@@ -126,7 +126,7 @@ func TestRepeatedShardAdditionCreatesOneShard(t *testing.T) {
 func TestOperatorMovePreemptsTheBalancer(t *testing.T) {
 	c := startThrottledCluster(t)
 	c.runTask(func(task *eventloop.Task) {
-		command := catalog.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: 1, Destination: 2, Reason: "balancer: requests"}
+		command := catalogstate.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: 1, Destination: 2, Reason: "balancer: requests"}
 		_, err := c.nodes[gatewayID].Catalog.Execute(task, command)
 		require.NoError(t, err)
 	})

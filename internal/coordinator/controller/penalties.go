@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const failurePollInterval = catalog.HeartbeatInterval / 2
@@ -63,10 +64,10 @@ func (m *nodeMonitor) recordFailures(task *eventloop.Task) {
 		state := m.View.GetState()
 		maps.DeleteFunc(m.failures, func(id domain.NodeID, _ cluster.NodeFailures) bool { return state.FindNode(id) == nil })
 		m.detectIsolation(state)
-		var command catalog.SetNodeFailures
+		var command catalogstate.SetNodeFailures
 		for _, node := range state.Nodes {
 			if failures := m.getFailures(node); failures.Penalty != node.Failures.Penalty || (node.Failures.StartID != 0 && failures != node.Failures) {
-				command.Updates = append(command.Updates, catalog.FailureUpdate{Node: node.ID, Failures: failures})
+				command.Updates = append(command.Updates, catalogstate.FailureUpdate{Node: node.ID, Failures: failures})
 			}
 		}
 		if len(command.Updates) > 0 {

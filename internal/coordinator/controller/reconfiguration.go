@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // mergeGracePeriod is how long waitForMerges waits for all live witnesses. It affects only availability.
@@ -65,7 +65,7 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		}
 		for _, replica := range shard.Replicas {
 			if replica.IsLeaving {
-				c.tryCommand(task, catalog.DropReplica{Shard: shard.ID, Replica: replica.ID})
+				c.tryCommand(task, catalogstate.DropReplica{Shard: shard.ID, Replica: replica.ID})
 			}
 		}
 	}
@@ -119,7 +119,7 @@ func (c *replicaController) updateWitnesses(task *eventloop.Task, state *cluster
 	}
 	next = slices.Concat(next, added[:min(len(added), 1)], removed[min(len(removed), 1):])
 	isOutdated := func(replica cluster.Replica) bool { return replica.IsWitness != slices.Contains(next, replica.ID) }
-	isStored := !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalog.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
+	isStored := !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalogstate.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
 	return isStored && len(added) <= 1 && len(removed) <= 1
 }
 

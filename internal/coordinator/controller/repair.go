@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -43,7 +43,7 @@ func (c *replicaController) repairReplicas(task *eventloop.Task) {
 				return
 			}
 			c.loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
-			if !c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command}) {
+			if !c.tryReplacement(task, catalogstate.PlannedReplacement{ReplaceReplica: command}) {
 				return
 			}
 		}
@@ -51,7 +51,7 @@ func (c *replicaController) repairReplicas(task *eventloop.Task) {
 }
 
 // tryReplacement executes a command that was planned from the current view.
-func (c *replicaController) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
+func (c *replicaController) tryReplacement(task *eventloop.Task, command catalogstate.PlannedReplacement) bool {
 	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
 	return c.tryCommand(task, command)
 }
@@ -68,7 +68,7 @@ type departure struct {
 }
 
 // planReplacement returns the most urgent replacement that can start now.
-func (c *replicaController) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
+func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.ReplaceReplica, bool) {
 	var departures []departure
 	// A stalled repair does not count. The repair of a dead node waits only for others of its kind.
 	repairCount, deadNodeRepairCount := 0, 0
@@ -93,7 +93,7 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalog.Repla
 			switch node := state.FindNode(replica.ID.GetNode()); {
 			case replica.IsLeaving:
 			case !c.nodes.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
-				return catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
+				return catalogstate.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
 			case !hasLeader:
 			case c.nodes.isDead(node.ID):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDeadNode})
@@ -110,16 +110,16 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalog.Repla
 		// A group whose new replica has died already counts as a repair.
 		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) || (d.cause == placement.CauseDeadNode && deadNodeRepairCount < getRepairLimit(state)) {
 			if node := c.selectSpareNode(state, d); node != 0 || c.isRemovalSafe(state, d) {
-				return catalog.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
+				return catalogstate.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
 			}
 		}
 	}
-	return catalog.ReplaceReplica{}, false
+	return catalogstate.ReplaceReplica{}, false
 }
 
 // planReversal keeps a healthy leaving replica that still votes, if its successor is down or stalled and has no vote yet.
-func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
-	command := catalog.ReplaceReplica{Shard: shard.ID}
+func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalogstate.ReplaceReplica, bool) {
+	command := catalogstate.ReplaceReplica{Shard: shard.ID}
 	for _, replica := range shard.Replicas {
 		node, isVoter := state.FindNode(replica.ID.GetNode()), c.groups.observeShard(shard.ID).findReplica(replica.ID).IsVoter
 		if !replica.IsLeaving && !isVoter && (c.nodes.isDown(node.ID) || replica.ID == c.repairs.findStalledReplica(shard)) {
@@ -134,8 +134,8 @@ func (c *replicaController) planReversal(state *cluster.State, shard cluster.Sha
 }
 
 // planRedirection gives a stalled copy another destination. The result has no Node if there is none.
-func (c *replicaController) planRedirection(state *cluster.State, shard cluster.Shard) catalog.ReplaceReplica {
-	command := catalog.ReplaceReplica{Shard: shard.ID, Old: c.repairs.findStalledReplica(shard)}
+func (c *replicaController) planRedirection(state *cluster.State, shard cluster.Shard) catalogstate.ReplaceReplica {
+	command := catalogstate.ReplaceReplica{Shard: shard.ID, Old: c.repairs.findStalledReplica(shard)}
 	if command.Old != 0 {
 		spares := slices.DeleteFunc(c.listSparesWithSpace(state, shard), c.repairs.hasStalledRecently)
 		command.Node = c.selectSuccessorNode(state, departure{shard, command.Old, placement.CauseDrain}, spares)

@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -45,7 +45,7 @@ func (c *replicaController) moveReplicas(task *eventloop.Task) {
 
 // planReplicaMoves covers the groups that nodes with role host. It leaves one of the concurrent repairs
 // unused, and gives a node one replica at a time.
-func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.Role, destinations []placement.Node) (commands []catalog.ReplaceReplica) {
+func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.Role, destinations []placement.Node) (commands []catalogstate.ReplaceReplica) {
 	for index, host := range destinations {
 		destinations[index].SpareBytes = cmp.Or(c.Catalog.GetContact(host.ID).Report.SpareBytes, math.MaxInt64)
 	}
@@ -70,13 +70,13 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 	}
 	if role == cluster.RoleCoordinator && len(sets) > 0 {
 		if added := placement.PlanGrowth(sets[0].Members, destinations); len(added) > 0 {
-			return []catalog.ReplaceReplica{{Shard: domain.CatalogShard, Node: added[0]}}
+			return []catalogstate.ReplaceReplica{{Shard: domain.CatalogShard, Node: added[0]}}
 		}
 	}
 	for _, move := range placement.PlanReplicaMoves(sets, destinations, limit) {
 		voters := state.FindShard(move.Shard).ListVoters()
 		old := voters[slices.IndexFunc(voters, func(voter domain.ReplicaID) bool { return voter.GetNode() == move.Source })]
-		commands = append(commands, catalog.ReplaceReplica{Shard: move.Shard, Old: old, Node: move.Destination})
+		commands = append(commands, catalogstate.ReplaceReplica{Shard: move.Shard, Old: old, Node: move.Destination})
 	}
 	return commands
 }
@@ -90,12 +90,12 @@ func (c *replicaController) canMoveReplica(state *cluster.State, shard cluster.S
 }
 
 // startReplicaMove probes the group again, since the plan used an observation that may be seconds old.
-func (c *replicaController) startReplicaMove(task *eventloop.Task, planned cluster.Shard, command catalog.ReplaceReplica) {
+func (c *replicaController) startReplicaMove(task *eventloop.Task, planned cluster.Shard, command catalogstate.ReplaceReplica) {
 	c.groups.probeGroups(task, []cluster.Shard{planned})
 	state := c.View.GetState()
 	shard := state.FindShard(planned.ID)
 	if shard != nil && slices.Equal(shard.Replicas, planned.Replicas) && c.canMoveReplica(state, *shard) &&
-		c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command, IsOptional: true}) {
+		c.tryReplacement(task, catalogstate.PlannedReplacement{ReplaceReplica: command, IsOptional: true}) {
 		c.loop.Logger.Info("moving a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 	}
 }

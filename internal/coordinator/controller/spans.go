@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -94,7 +94,7 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 	for _, move := range listCopyingMoves(state) {
 		input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
 		if input.HasLoadEnded(convertMove(move)) {
-			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+			c.tryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 		}
 	}
 	var moves []balancer.Move
@@ -104,7 +104,7 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		c.groups.observeShard(shard.ID).lacksMoveSpace = lacksSpace[shard.ID]
 	}
 	for _, move := range moves {
-		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
+		c.tryCommand(task, catalogstate.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
 	}
 }
 
@@ -152,7 +152,7 @@ func (c *spanController) abortObsoleteMoves(task *eventloop.Task) {
 		isForbidden := state.FindShard(move.Destination).IsDraining ||
 			slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) })
 		if isForbidden || (convertMove(move).IsOptional() && (isAwaited[move.Source] || isAwaited[move.Destination])) {
-			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+			c.tryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (c *spanController) removeDrainedShards(task *eventloop.Task) {
 	state, previousTimes := c.View.GetState(), c.drainTimes
 	c.drainTimes = map[domain.ShardID]time.Duration{}
 	for _, shard := range listDataShards(state) {
-		command := catalog.RemoveShard{Shard: shard.ID}
+		command := catalogstate.RemoveShard{Shard: shard.ID}
 		if !shard.IsDraining || !isApplicable(state, command) {
 			continue
 		}
@@ -194,7 +194,7 @@ func (c *spanController) mergeRoutes(task *eventloop.Task) {
 	}
 	for index, route := range state.Routing[1:] {
 		if previous := state.Routing[index]; previous.Shard == route.Shard && !isRuleBound[route.Start] {
-			c.tryCommand(task, catalog.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
+			c.tryCommand(task, catalogstate.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // reconcileInterval is the longest time between two comparisons of the actual and requested state.
@@ -39,7 +39,7 @@ func (t *term) reconcileForever(task *eventloop.Task, minDelay time.Duration, re
 }
 
 // tryCommand executes a command that a later reconciliation repeats if it is still needed.
-func (t *term) tryCommand(task *eventloop.Task, command catalog.Command) bool {
+func (t *term) tryCommand(task *eventloop.Task, command catalogstate.Command) bool {
 	_, err := t.Catalog.Execute(task, command)
 	if err != nil {
 		t.loop.Logger.Warn("catalog command failed", "command", command, "error", err)
@@ -48,13 +48,13 @@ func (t *term) tryCommand(task *eventloop.Task, command catalog.Command) bool {
 }
 
 // commitCommand repeats command until it has been executed.
-func (t *term) commitCommand(task *eventloop.Task, command catalog.Command) {
+func (t *term) commitCommand(task *eventloop.Task, command catalogstate.Command) {
 	task.WaitUntil(retryInterval, func() bool { return t.tryCommand(task, command) })
 }
 
 // isApplicable reports whether state meets the preconditions of command.
-func isApplicable(state *cluster.State, command catalog.Command) bool {
-	_, _, err := catalog.ApplyCommand(state, command)
+func isApplicable(state *cluster.State, command catalogstate.Command) bool {
+	_, _, err := catalogstate.ApplyCommand(state, command)
 	return err == nil
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 const (
@@ -23,11 +23,11 @@ type versionController struct{ *term }
 
 // versionProber is the part of versionController that status and the admin API use.
 type versionProber interface {
-	prepareActivation(task *eventloop.Task) catalog.ActivateVersion
+	prepareActivation(task *eventloop.Task) catalogstate.ActivateVersion
 }
 
 // activateVersionAfterDelay activates a later format version once every node has accepted it throughout
-// Options.ActivationDelay. The delay is only the operator's time to go back; catalog.ActivateVersion is the check.
+// Options.ActivationDelay. The delay is only the operator's time to go back; catalogstate.ActivateVersion is the check.
 func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 	c.activateMinVersion(task)
 	var pendingVersion codec.Version
@@ -36,7 +36,7 @@ func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 		if command.Version != pendingVersion {
 			pendingVersion, successCount = command.Version, 0
 		}
-		_, _, err := catalog.ApplyCommand(c.View.GetState(), command)
+		_, _, err := catalogstate.ApplyCommand(c.View.GetState(), command)
 		switch {
 		case err != nil:
 			successCount = 0
@@ -52,9 +52,9 @@ func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 // because one that does not accept that version cannot connect to this one.
 func (c *versionController) activateMinVersion(task *eventloop.Task) {
 	for ; c.View.GetState().GetFormatVersion() < codec.MinActiveVersion; task.Sleep(probeTimeout) {
-		command := catalog.ActivateVersion{Version: codec.MinActiveVersion}
+		command := catalogstate.ActivateVersion{Version: codec.MinActiveVersion}
 		for _, node := range c.View.GetState().Nodes {
-			command.Nodes = append(command.Nodes, catalog.NodeVersion{Node: node.ID, MaxVersion: command.Version})
+			command.Nodes = append(command.Nodes, catalogstate.NodeVersion{Node: node.ID, MaxVersion: command.Version})
 		}
 		if c.tryCommand(task, command) {
 			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
@@ -64,7 +64,7 @@ func (c *versionController) activateMinVersion(task *eventloop.Task) {
 
 // prepareActivation asks the live nodes for their versions, unless the newest one is active. The command
 // has the highest version that all of them accept, but at least the next one.
-func (c *versionController) prepareActivation(task *eventloop.Task) catalog.ActivateVersion {
+func (c *versionController) prepareActivation(task *eventloop.Task) catalogstate.ActivateVersion {
 	state := c.View.GetState()
 	var nodes []domain.NodeID
 	for _, node := range state.Nodes {
@@ -72,7 +72,7 @@ func (c *versionController) prepareActivation(task *eventloop.Task) catalog.Acti
 			nodes = append(nodes, node.ID)
 		}
 	}
-	command := catalog.ActivateVersion{Version: codec.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
+	command := catalogstate.ActivateVersion{Version: codec.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
 	for _, stated := range command.Nodes {
 		command.Version = min(command.Version, max(stated.MaxVersion, state.GetFormatVersion()+1))
 	}
@@ -80,12 +80,12 @@ func (c *versionController) prepareActivation(task *eventloop.Task) catalog.Acti
 }
 
 // addVersions sets the format versions of status and of its nodes.
-func addVersions(status *admin.Status, active codec.Version, stated []catalog.NodeVersion) {
+func addVersions(status *admin.Status, active codec.Version, stated []catalogstate.NodeVersion) {
 	status.FormatVersion = active
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
 		node.MaxFormatVersion = active
-		if found := slices.IndexFunc(stated, func(version catalog.NodeVersion) bool { return version.Node == node.ID }); found >= 0 {
+		if found := slices.IndexFunc(stated, func(version catalogstate.NodeVersion) bool { return version.Node == node.ID }); found >= 0 {
 			node.MaxFormatVersion = stated[found].MaxVersion
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func (s Server) setDeadlines(task *eventloop.Task, request *Request) error {
@@ -33,7 +33,7 @@ func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
 		return err
 	}
 	// A shard's compaction revision outlasts an abort, so the catalog must record it first.
-	if _, err := s.Catalog.Execute(task, catalog.BeginIngest{ID: request.ID, HistoryFloor: request.Revision}); err != nil {
+	if _, err := s.Catalog.Execute(task, catalogstate.BeginIngest{ID: request.ID, HistoryFloor: request.Revision}); err != nil {
 		return err
 	}
 	// A shard that was added during the ingest does not know it, and owns no span.

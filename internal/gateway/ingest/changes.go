@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // readRevision omits the state unless it has changed, since a continuous backup calls it every second.
@@ -54,7 +54,7 @@ func (s Server) reportBackup(task *eventloop.Task, request *Request) error {
 	if request.Backup == nil {
 		return errors.New("the request has no report")
 	}
-	command := catalog.ReportContinuousBackup{Backup: *request.Backup}
+	command := catalogstate.ReportContinuousBackup{Backup: *request.Backup}
 	command.Backup.ReportUnixTime = task.Loop.GetWallTime().Unix()
 	_, err := s.Catalog.Execute(task, command)
 	return err
@@ -64,7 +64,7 @@ func (s Server) advanceStandby(task *eventloop.Task, request *Request) (reply Re
 	if request.Standby == nil {
 		return reply, errors.New("the request has no standby")
 	}
-	if _, err = s.Catalog.Execute(task, catalog.AdvanceStandby{Standby: *request.Standby}); err != nil {
+	if _, err = s.Catalog.Execute(task, catalogstate.AdvanceStandby{Standby: *request.Standby}); err != nil {
 		return reply, err
 	}
 	if reply.Standby = s.View.GetState().GetStandby(); reply.Standby == nil || reply.Standby.IngestID != request.Standby.IngestID {

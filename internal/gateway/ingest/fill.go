@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 // fillConcurrency is the number of open writes of one Fill call.
@@ -128,6 +128,6 @@ func (s Server) finishFill(task *eventloop.Task, shard domain.ShardID) error {
 	if err := s.sealFill(task, shard); err != nil {
 		return err
 	}
-	_, err := s.Catalog.Execute(task, catalog.FinishFill{Shard: shard, Revision: s.allocateRevision(task, 1)})
+	_, err := s.Catalog.Execute(task, catalogstate.FinishFill{Shard: shard, Revision: s.allocateRevision(task, 1)})
 	return err
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 )
 
@@ -106,9 +106,9 @@ func (s Server) startMove(task *eventloop.Task, state *cluster.State, span keysp
 			continue
 		}
 		if state.FindActiveMove(route.Shard) == nil && state.FindActiveMove(destination) == nil {
-			_, err = s.Catalog.Execute(task, catalog.StartMove{Span: route.Span, Source: route.Shard, Destination: destination, Reason: "restore or import"})
+			_, err = s.Catalog.Execute(task, catalogstate.StartMove{Span: route.Span, Source: route.Shard, Destination: destination, Reason: "restore or import"})
 		}
-		if err != nil && !errors.Is(err, catalog.ErrConflict) {
+		if err != nil && !errors.Is(err, catalogstate.ErrConflict) {
 			return err
 		}
 		return newUnavailableError("span %v has not reached shard %d", route.Span, destination)
@@ -121,7 +121,7 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 	if err != nil {
 		return err
 	}
-	command := catalog.BeginIngest{ID: request.ID, Replaces: request.PreviousID, IsResumption: state.IsIngesting && state.IngestID != request.ID}
+	command := catalogstate.BeginIngest{ID: request.ID, Replaces: request.PreviousID, IsResumption: state.IsIngesting && state.IngestID != request.ID}
 	if !state.IsIngesting {
 		if err := s.checkEmpty(task); err != nil {
 			return err
@@ -130,7 +130,7 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 			return err
 		}
 	}
-	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalog.ErrConflict) && isConflictTransient(s.View.GetState(), command) {
+	if _, err = s.Catalog.Execute(task, command); errors.Is(err, catalogstate.ErrConflict) && isConflictTransient(s.View.GetState(), command) {
 		return newUnavailableError("%v", err)
 	} else if err != nil {
 		return err
@@ -151,8 +151,8 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 
 // isConflictTransient reports whether a repetition of the refused command may succeed. state is at least as new
 // as the refusal, so the move that caused it may have finished.
-func isConflictTransient(state *cluster.State, command catalog.BeginIngest) bool {
-	_, _, err := catalog.ApplyCommand(state, command)
+func isConflictTransient(state *cluster.State, command catalogstate.BeginIngest) bool {
+	_, _, err := catalogstate.ApplyCommand(state, command)
 	return err == nil || len(state.Moves) > 0
 }
 
@@ -231,7 +231,7 @@ func (s Server) callShards(task *eventloop.Task, shards []domain.ShardID, newReq
 // advanceSequencer returns a new revision above floor. No replica has closed it yet, so one that
 // closes it has applied every entry that was committed before this call.
 func (s Server) advanceSequencer(task *eventloop.Task, floor domain.Revision) (domain.Revision, error) {
-	if _, err := s.Catalog.Execute(task, catalog.ReserveRevisions{Through: floor}); err != nil {
+	if _, err := s.Catalog.Execute(task, catalogstate.ReserveRevisions{Through: floor}); err != nil {
 		return 0, err
 	}
 	// Ingested versions were never declared, so every copy of a key from before them must become invalid.
@@ -249,7 +249,7 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 	if err != nil {
 		return err
 	}
-	state, command := s.View.GetState(), catalog.FinishIngest{ID: request.ID, Revision: revision}
+	state, command := s.View.GetState(), catalogstate.FinishIngest{ID: request.ID, Revision: revision}
 	switch {
 	case request.HistoryFloor > state.CompactRevision:
 		command.HistoryFloor, command.ImportedRevision = request.HistoryFloor, request.Revision
@@ -260,7 +260,7 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 	command.CompactRevision = command.HistoryFloor
 	command.KeepsLeases = true
 	_, err = s.Catalog.Execute(task, command)
-	if errors.Is(err, catalog.ErrConflict) {
+	if errors.Is(err, catalogstate.ErrConflict) {
 		return ErrReplaced
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -45,7 +46,7 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, isReader bool, 
 	}
 	logOperation(request.Operation.String())
 	reply, err := s.Execute(task, &request)
-	if errors.Is(err, gateway.ErrUnavailable) || errors.Is(err, catalog.ErrUnavailable) {
+	if errors.Is(err, gateway.ErrUnavailable) || errors.Is(err, catalogstate.ErrUnavailable) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	} else if errors.Is(err, gateway.ErrHiddenRevision) {
 		return nil, status.Error(codes.Aborted, err.Error())
@@ -139,7 +140,7 @@ func newUnavailableError(format string, arguments ...any) error {
 
 // fetchState returns the catalog as of now, by executing a command that changes nothing.
 func (s Server) fetchState(task *eventloop.Task) (*cluster.State, error) {
-	_, err := s.Catalog.Execute(task, catalog.ReserveRevisions{})
+	_, err := s.Catalog.Execute(task, catalogstate.ReserveRevisions{})
 	return s.View.GetState(), err
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
@@ -57,7 +58,7 @@ type Deleter struct {
 	sequencer *sequencer.Client
 	shards    *shardclient.Client
 	gateway   *gateway.Gateway
-	// isStarting limits the gateway to one open catalog.StartDeletion, since most concurrent ones would conflict.
+	// isStarting limits the gateway to one open catalogstate.StartDeletion, since most concurrent ones would conflict.
 	isStarting bool
 	pacer      pacer
 	// changed is broadcast when the view or isStarting changes, and at the end of the pacer's gap.
@@ -103,7 +104,7 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 		case counted.Count == 0:
 			return Result{Revision: counted.HeaderRevision}, nil
 		}
-		id, err := d.startDeletion(task, catalog.StartDeletion{Span: keyspace.BinarySpan{Span: span}})
+		id, err := d.startDeletion(task, catalogstate.StartDeletion{Span: keyspace.BinarySpan{Span: span}})
 		if err == nil {
 			var result Result
 			err = d.gateway.RunSpanWrite(task, span, func() (err error) {
@@ -111,7 +112,7 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 				return err
 			})
 			return result, err
-		} else if !errors.Is(err, catalog.ErrConflict) {
+		} else if !errors.Is(err, catalogstate.ErrConflict) {
 			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
 		}
 	}
@@ -140,16 +141,16 @@ func (d *Deleter) checkLeaders(task *eventloop.Task, shards []domain.ShardID) (e
 	return err
 }
 
-// startDeletion returns catalog.ErrConflict if the view does not allow command within checkInterval.
-func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDeletion) (id uint64, err error) {
+// startDeletion returns catalogstate.ErrConflict if the view does not allow command within checkInterval.
+func (d *Deleter) startDeletion(task *eventloop.Task, command catalogstate.StartDeletion) (id uint64, err error) {
 	if !d.waitUntil(task, func() bool {
 		if d.isStarting || !d.pacer.canStart(d.view.GetState(), command.Span.Span, task.Loop.GetTime()) {
 			return false
 		}
-		_, _, err := catalog.ApplyCommand(d.view.GetState(), command)
-		return !errors.Is(err, catalog.ErrConflict)
+		_, _, err := catalogstate.ApplyCommand(d.view.GetState(), command)
+		return !errors.Is(err, catalogstate.ErrConflict)
 	}) {
-		return 0, catalog.ErrConflict
+		return 0, catalogstate.ErrConflict
 	}
 	d.isStarting = true
 	defer func() {
@@ -197,10 +198,10 @@ func (d *Deleter) runDeletion(task *eventloop.Task, client gateway.ClientID, id 
 	}
 	if err != nil {
 		// Only this call can commit, so the controller's timeout makes up for a failure of the command.
-		_, _ = d.catalog.Execute(task, catalog.DecideDeletion{ID: id})
+		_, _ = d.catalog.Execute(task, catalogstate.DecideDeletion{ID: id})
 		return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
 	}
-	if _, err = d.catalog.Execute(task, catalog.DecideDeletion{ID: id, Revision: result.PreviousRevision}); errors.Is(err, catalog.ErrConflict) {
+	if _, err = d.catalog.Execute(task, catalogstate.DecideDeletion{ID: id, Revision: result.PreviousRevision}); errors.Is(err, catalogstate.ErrConflict) {
 		return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
 	} else if err != nil {
 		return Result{}, fmt.Errorf("%w: the DeleteRange deletes all keys or none: %w", gateway.ErrUnavailable, err)

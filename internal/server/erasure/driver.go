@@ -30,6 +30,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -58,7 +59,7 @@ func (d *Driver) HandleCall(task *eventloop.Task, body []byte) []byte {
 		return admin.EncodeResponse(nil, fmt.Errorf("malformed request of method %q: %w", admin.MethodErase, err))
 	}
 	progress, err := d.RunStep(task, erasure)
-	if errors.Is(err, catalog.ErrUnavailable) {
+	if errors.Is(err, catalogstate.ErrUnavailable) {
 		err = admin.MarkRetryable(err)
 	}
 	return admin.EncodeResponse(progress, err)
@@ -113,7 +114,7 @@ func (d *Driver) runErasure(task *eventloop.Task) error {
 	if err := requireVersion(task); err != nil {
 		return err
 	}
-	if _, err := d.Catalog.Execute(task, catalog.SelectErasureRevision{}); err != nil {
+	if _, err := d.Catalog.Execute(task, catalogstate.SelectErasureRevision{}); err != nil {
 		return err
 	}
 	runStep := func(erasure admin.Erasure) (admin.ErasureProgress, error) { return d.RunStep(task, erasure) }
@@ -142,7 +143,7 @@ func (d *Driver) requestCompaction(task *eventloop.Task, revision domain.Revisio
 	} else if revision < 0 || revision > current {
 		return 0, fmt.Errorf("revision %d must be between 1 and the current revision, %d", revision, current)
 	}
-	if err := d.Catalog.Compact(task, revision); !errors.Is(err, catalog.ErrAlreadyCompacted) {
+	if err := d.Catalog.Compact(task, revision); !errors.Is(err, catalogstate.ErrAlreadyCompacted) {
 		return revision, err
 	}
 	return revision, nil
@@ -187,7 +188,7 @@ func (d *Driver) callNodes(task *eventloop.Task, erasure admin.Erasure, barrier 
 
 // fetchState returns the catalog as of now, by executing a command that changes nothing.
 func (d *Driver) fetchState(task *eventloop.Task) (*cluster.State, error) {
-	_, err := d.Catalog.Execute(task, catalog.ReserveRevisions{})
+	_, err := d.Catalog.Execute(task, catalogstate.ReserveRevisions{})
 	return d.View.GetState(), err
 }
 

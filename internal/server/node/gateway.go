@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -41,7 +41,7 @@ func (s gatewayShards) Read(key string, done func(*wire.ReadReply)) { s.node.rea
 
 func (n *Node) compactHistory(task *eventloop.Task, revision domain.Revision) error {
 	err := n.Catalog.Compact(task, revision)
-	if errors.Is(err, catalog.ErrAlreadyCompacted) {
+	if errors.Is(err, catalogstate.ErrAlreadyCompacted) {
 		return gateway.ErrCompacted
 	}
 	return err

@@ -13,7 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -72,7 +72,7 @@ func TestResumptionThatArrivesAfterTheFinishIsRefused(t *testing.T) {
 	c.RunFor(100 * time.Millisecond)
 	c.requireIngest(ingest.Request{Operation: ingest.Finish, ID: 1, Revision: 1 << 40, HistoryFloor: -1})
 	c.RunFor(5 * time.Second)
-	require.ErrorIs(t, err, catalog.ErrConflict)
+	require.ErrorIs(t, err, catalogstate.ErrConflict)
 	require.Equal(t, newVersions(testKey, 500), c.listObjects(0))
 }
 
@@ -141,7 +141,7 @@ func TestIngestKeepsHistoryThatFollowedItsEmptinessCheck(t *testing.T) {
 		node.Gateway.Write(wire.Write{Key: testKey, Mutation: wire.MutationDelete}, func(*wire.WriteReply, error) { done() })
 	})
 	c.runGatewayTask(func(node *Node, task *eventloop.Task) {
-		_, err := node.Catalog.Execute(task, catalog.BeginIngest{ID: 1})
+		_, err := node.Catalog.Execute(task, catalogstate.BeginIngest{ID: 1})
 		require.NoError(t, err)
 	})
 	_, err := c.callIngest(ingest.Request{Operation: ingest.Begin, ID: 1})

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
@@ -77,7 +77,7 @@ func TestIngestKeepsWriteThatPrecededItsCatalogCommand(t *testing.T) {
 	c.writeValue(payload.Encode([]byte("value")))
 	expected := c.listObjects(0)
 	c.runGatewayTask(func(node *Node, task *eventloop.Task) {
-		_, err := node.Catalog.Execute(task, catalog.BeginIngest{ID: 1})
+		_, err := node.Catalog.Execute(task, catalogstate.BeginIngest{ID: 1})
 		require.NoError(t, err)
 	})
 	_, err := c.callIngest(ingest.Request{Operation: ingest.Begin, ID: 2, PreviousID: 1})

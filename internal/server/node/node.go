@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
@@ -187,7 +188,7 @@ func (n *Node) checkKeyPrefix(actual string) error {
 }
 
 func (n *Node) createReport() catalog.Report {
-	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
+	report := catalog.Report{Process: catalogstate.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	report.LacksSequencer, report.IsWithdrawn = n.monitor.LacksSequencer(), n.Withdrawal.IsWithdrawn()
 	report.ForeignKeyPrefix = n.prefixes.getForeignPrefix(n.Loop.GetTime())
 	report.UnreachablePeers = n.monitor.ListUnreachablePeers()

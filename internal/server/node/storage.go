@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
@@ -33,7 +33,7 @@ func (n *Node) startStorage() (err error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
 	}
 	hostOptions.FetchCatalogVersion = func(task *eventloop.Task) (uint64, error) {
-		result, err := n.Catalog.Execute(task, catalog.ReserveRevisions{}) // It changes nothing.
+		result, err := n.Catalog.Execute(task, catalogstate.ReserveRevisions{}) // It changes nothing.
 		return result.Version, err
 	}
 	if n.Host, err = rafthost.NewHost(n.Loop, hostOptions); err != nil {

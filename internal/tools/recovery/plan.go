@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
@@ -405,7 +405,7 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 	}
 	s.LastShardID++
 	p.foundShard(s.LastShardID, nodes, spans)
-	s.Rules = catalog.RenameShardInRules(s.Rules, g.id, s.LastShardID)
+	s.Rules = catalogstate.RenameShardInRules(s.Rules, g.id, s.LastShardID)
 	s.Recoveries = append(s.Recoveries, cluster.Recovery{
 		Shard: g.id, Successor: s.LastShardID, Source: g.best.Log.ID, Spans: spans, Revision: s.Sequencer.Base, LastMoveID: s.LastMoveID,
 		SourceTerm: g.best.Log.LastTerm, SourceIndex: g.best.Log.LastIndex,
