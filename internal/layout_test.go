@@ -22,7 +22,7 @@ var allowedImports = map[string][]string{
 	"sequencer":   {"base", "net"},
 	"witness":     {"base"},
 	"raftgroup":   {"base", "net", "storage", "witness"},
-	"gateway":     {"base", "net", "sequencer", "coordinator/catalog"},
+	"gateway":     {"base", "net", "sequencer", "coordinator/catalog", "coordinator/catalog/catalogstate"},
 	"replica":     {"base", "net", "sequencer", "storage", "witness", "raftgroup"},
 	"coordinator": {"base", "net", "sequencer", "storage", "witness", "raftgroup"},
 	"server":      {"base", "net", "sequencer", "storage", "witness", "raftgroup", "gateway", "replica", "coordinator"},
