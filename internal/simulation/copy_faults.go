@@ -26,7 +26,7 @@ func init() {
 func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	victim, stale, holders := splitGroup(s, shard)
-	if !canLoseDisk(s, victim) || isReconfiguring(*shard) {
+	if !canLoseDisk(s, victim) || shard.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)
@@ -86,7 +86,7 @@ func injectOldDiskWithWipedWitness(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	wiped, stale, _ := splitGroup(s, catalog)
 	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || isReconfiguring(*catalog) {
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || catalog.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)

@@ -26,7 +26,7 @@ func drawIntactReplica(s *simulation) (*machine, domain.ShardID, domain.ReplicaI
 	shard := drawGroup(s)
 	id := drawElement(s.random, shard.Replicas...).ID
 	m := s.getMachine(id.GetNode())
-	if !canLoseDisk(s, m) || isReconfiguring(*shard) || m.process.Host.FindGroup(shard.ID) == nil {
+	if !canLoseDisk(s, m) || shard.IsReconfiguring() || m.process.Host.FindGroup(shard.ID) == nil {
 		return nil, 0, 0
 	}
 	return m, shard.ID, id

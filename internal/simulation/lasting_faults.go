@@ -66,7 +66,7 @@ func waitUntilReplicasHaveCaughtUp(s *simulation, task *eventloop.Task) bool {
 
 // isHealthy reports whether all nodes are ready, and no group changes its replicas.
 func isHealthy(s *simulation) bool {
-	return isRepaired(s) && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
+	return isRepaired(s) && !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return shard.IsReconfiguring() }) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || m.process.CheckReadiness() != nil })
 }
 

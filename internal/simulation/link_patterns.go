@@ -33,7 +33,7 @@ func (p *linkPattern) restoreLinks() {
 func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
 	outsiders := excludeMachines(s.listReplicaMachines(&shard), p.core...)
 	voterCount := len(shard.ListVoters())
-	if isReconfiguring(shard) {
+	if shard.IsReconfiguring() {
 		voterCount--
 	}
 	// The catalog lists an added replica before it votes.

@@ -117,7 +117,7 @@ func injectLostDestination(s *simulation, task *eventloop.Task) bool {
 	victims := s.listReplicaMachines(state.FindShard(move.Destination))
 	for _, id := range []domain.ShardID{domain.CatalogShard, move.Source} {
 		shard := state.FindShard(id)
-		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || isReconfiguring(*shard) || !isRepaired(s) {
+		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || shard.IsReconfiguring() || !isRepaired(s) {
 			return false
 		}
 	}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -116,7 +115,7 @@ func (s *simulation) startMove(span keyspace.Span, destination domain.ShardID, s
 func (s *simulation) replaceReplica(id domain.ShardID, role cluster.Role) {
 	shard := s.getState().FindShard(id)
 	spares := excludeMachines(s.listMachines(role), s.listReplicaMachines(shard)...)
-	if len(spares) == 0 || isReconfiguring(*shard) {
+	if len(spares) == 0 || shard.IsReconfiguring() {
 		return
 	}
 	command := catalogstate.ReplaceReplica{Shard: id, Old: drawElement(s.random, shard.ListVoters()...), Node: drawElement(s.random, spares...).ID}
@@ -125,8 +124,4 @@ func (s *simulation) replaceReplica(id domain.ShardID, role cluster.Role) {
 			s.result.Counts["replicas moved"]++
 		}
 	})
-}
-
-func isReconfiguring(shard cluster.Shard) bool {
-	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
 }

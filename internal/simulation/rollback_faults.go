@@ -82,7 +82,7 @@ func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead ...*machine) 
 	coordinators := s.listReplicaMachines(catalog)
 	running := excludeMachines(coordinators, dead...)
 	isInFormat5 := func(m *machine) bool { return !m.process.Loop.IsVersionActive(codec.Version6) }
-	mustRecoverAlone := len(coordinators) == 6 && len(running) == 5 && !isReconfiguring(*catalog) && !slices.ContainsFunc(running, isInFormat5)
+	mustRecoverAlone := len(coordinators) == 6 && len(running) == 5 && !catalog.IsReconfiguring() && !slices.ContainsFunc(running, isInFormat5)
 	if len(running) == len(coordinators) || mustRecoverAlone {
 		return
 	}

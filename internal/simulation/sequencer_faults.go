@@ -59,7 +59,7 @@ func injectStaleMembers(s *simulation, task *eventloop.Task) bool {
 	shard := s.getState().FindShard(domain.CatalogShard)
 	members, gateways := s.listReplicaMachines(shard), s.listMachines(cluster.RoleGateway)
 	spares, followers := excludeMachines(s.listMachines(cluster.RoleCoordinator), members...), excludeMachines(members, s.findLeader(shard))
-	if len(spares) == 0 || isReconfiguring(*shard) || followers[1].process == nil {
+	if len(spares) == 0 || shard.IsReconfiguring() || followers[1].process == nil {
 		return false
 	}
 	old, slow := followers[0], followers[1].process

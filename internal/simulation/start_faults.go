@@ -56,7 +56,7 @@ func injectOldDiskWithAbsentWitnesses(s *simulation, task *eventloop.Task) bool 
 	victim, stale, _ := splitGroup(s, shard)
 	majority := append([]*machine{victim}, stale...)
 	others := excludeMachines(s.machines, majority...)
-	if !canLoseDisk(s, victim) || isReconfiguring(*shard) {
+	if !canLoseDisk(s, victim) || shard.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)

@@ -26,7 +26,7 @@ func isMinorityOfAllGroups(s *simulation, machines []*machine) bool {
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
 			members := s.listReplicaMachines(&shard)
 			count := len(members) - len(excludeMachines(members, machines...))
-			return count > 1 && (isReconfiguring(shard) || 2*count >= len(members))
+			return count > 1 && (shard.IsReconfiguring() || 2*count >= len(members))
 		})
 }
 
@@ -92,7 +92,7 @@ func injectRollbacksInTurn(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	first, others, stale := splitGroup(s, catalog)
 	witnesses, victim := append([]*machine{first}, others...), drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || isReconfiguring(*catalog) {
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || catalog.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)

@@ -226,3 +226,11 @@ func findByID[T any, ID cmp.Ordered](sorted []T, id ID, getID func(*T) ID) *T {
 
 // NeedsMigration reports whether the state is from an earlier release, and awaits the activation of codec.MinActiveVersion.
 func (s *State) NeedsMigration() bool { return s.GetFormatVersion() < codec.MinActiveVersion }
+
+// ListDataShards returns all shards but the catalog. The caller must not modify the slice.
+func (s *State) ListDataShards() []Shard { return s.Shards[min(1, len(s.Shards)):] }
+
+// IsReconfiguring reports whether a replica of the shard is leaving.
+func (s *Shard) IsReconfiguring() bool {
+	return slices.ContainsFunc(s.Replicas, func(replica Replica) bool { return replica.IsLeaving })
+}

@@ -14,6 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 // forwardTimeout is below the admin client's timeout for one attempt.
@@ -42,23 +44,23 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 
 // adminController serves the admin API. Its commands only record an end state in the catalog.
 type adminController struct {
-	observer
+	monitor.Observer
 	// planLock is that of spanController.
-	planLock *taskLock
+	planLock *eventloop.TaskLock
 	status   interface {
-		getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error)
+		GetStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error)
 	}
 	replicas interface {
 		describeDrainObstacle(state *cluster.State, shard cluster.Shard, replica domain.ReplicaID) string
 	}
 	moves interface {
-		describeMove(move cluster.Move) admin.Move
+		DescribeMove(move cluster.Move) admin.Move
 	}
 	keys interface {
-		isKnownEmpty(task *eventloop.Task, span keyspace.Span) bool
-		measureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error)
+		IsKnownEmpty(task *eventloop.Task, span keyspace.Span) bool
+		MeasureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error)
 	}
-	versions versionProber
+	versions clusterstatus.VersionProber
 }
 
 // adminHandler serves one method, given its JSON body.
@@ -77,7 +79,7 @@ func newAdminHandler[Request, Reply any](serve func(*adminController, *eventloop
 }
 
 var adminHandlers = map[string]adminHandler{
-	admin.MethodStatus:      newAdminHandler((*adminController).getStatus),
+	admin.MethodStatus:      newAdminHandler((*adminController).GetStatus),
 	admin.MethodProgress:    newAdminHandler((*adminController).getProgress),
 	admin.MethodSplit:       newAdminHandler((*adminController).splitTarget),
 	admin.MethodMove:        newAdminHandler((*adminController).moveTarget),
@@ -120,14 +122,14 @@ func (c *adminController) serveAdmin(task *eventloop.Task, method string, body [
 	return body, err
 }
 
-func (c *adminController) getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
-	return c.status.getStatus(task, request)
+func (c *adminController) GetStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
+	return c.status.GetStatus(task, request)
 }
 
 // executeCommands runs the commands in order, but none if the current state would refuse any.
 func (c *adminController) executeCommands(task *eventloop.Task, commands ...catalogstate.Command) (err error) {
-	c.planLock.acquire(task)
-	defer c.planLock.release()
+	c.planLock.Acquire(task)
+	defer c.planLock.Release()
 	state := c.View.GetState()
 	for _, command := range commands {
 		if state, _, err = catalogstate.ApplyCommand(state, command); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -25,16 +26,16 @@ func findNode(state *cluster.State, id domain.NodeID) (*cluster.Node, error) {
 }
 
 func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
-	unresponsive := c.nodes.listUnresponsiveHosts(task)
-	c.planLock.acquire(task)
-	defer c.planLock.release()
+	unresponsive := c.Nodes.ListUnresponsiveHosts(task)
+	c.planLock.Acquire(task)
+	defer c.planLock.Release()
 	state := c.View.GetState()
-	for _, shard := range listDataShards(state) {
+	for _, shard := range state.ListDataShards() {
 		if request.Token != 0 && shard.CreationToken == request.Token {
 			return admin.Goal{AddedShard: shard.ID}, nil
 		}
 	}
-	hosts, replicaCount := c.nodes.listFounderHosts(state, unresponsive), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
+	hosts, replicaCount := c.Nodes.ListFounderHosts(state, unresponsive), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 && replicaCount != state.Settings.ReplicaCount {
 		return admin.Goal{}, fmt.Errorf("a shard has 3 or 5 replicas, not %d", replicaCount)
 	}
@@ -52,7 +53,7 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 	command := catalogstate.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]domain.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
 	goal := admin.Goal{AddedShard: command.FirstID}
 	err := c.Catalog.ExecuteWithReply(task, goal, command)
-	c.groups.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
+	c.Groups.ObserveShard(command.FirstID).ExemptionEnd = c.Loop.GetTime() + newShardExemption
 	return goal, err
 }
 
@@ -97,8 +98,8 @@ func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequ
 		return admin.Goal{}, err
 	}
 	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
-		if !node.IsDraining && !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.nodes.listSpareNodes(state, shard)) == 0 {
-			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
+		if !node.IsDraining && !replica.IsLeaving && !shard.IsReconfiguring() && !canShrink(shard) && len(c.Nodes.ListSpareNodes(state, shard)) == 0 {
+			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", monitor.GetHostRole(shard.ID), monitor.NameGroup(shard.ID))
 		}
 	})
 	if err != nil {
@@ -116,17 +117,10 @@ func (c *adminController) removeNode(task *eventloop.Task, request admin.NodeReq
 		return admin.Goal{}, err
 	}
 	// A running node would register again. One that has just stopped still counts as live.
-	for deadline := c.loop.GetTime() + liveNodeTimeout; c.nodes.isLive(request.Node); task.Sleep(retryInterval) {
-		if c.loop.GetTime() > deadline {
+	for deadline := c.Loop.GetTime() + monitor.LiveNodeTimeout; c.Nodes.IsLive(request.Node); task.Sleep(monitor.RetryInterval) {
+		if c.Loop.GetTime() > deadline {
 			return admin.Goal{}, fmt.Errorf("node %d is running; stop its process first", request.Node)
 		}
 	}
 	return admin.Goal{RemovedNode: request.Node}, c.executeCommands(task, command)
-}
-
-func nameGroup(shard domain.ShardID) string {
-	if shard == domain.CatalogShard {
-		return "the catalog"
-	}
-	return fmt.Sprintf("shard %d", shard)
 }

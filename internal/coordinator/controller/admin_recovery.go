@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -33,7 +34,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 		return admin.ShardRecovery{}, err
 	}
 	survivors := c.listSurvivors(task, shard)
-	plan, source, err := c.planRecovery(state, shard, survivors, c.nodes.listUnresponsiveHosts(task), request)
+	plan, source, err := c.planRecovery(state, shard, survivors, c.Nodes.ListUnresponsiveHosts(task), request)
 	if err != nil || request.Confirmation == "" {
 		return plan, err
 	}
@@ -49,7 +50,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 	if err != nil {
 		return plan, err
 	}
-	c.loop.Logger.Warn("replaced a shard without a majority", "shard", shard.ID, "successor", result.Value, "source_node", plan.SourceNode)
+	c.Loop.Logger.Warn("replaced a shard without a majority", "shard", shard.ID, "successor", result.Value, "source_node", plan.SourceNode)
 	return c.describeReplacement(shard.ID), nil
 }
 
@@ -65,7 +66,7 @@ func (c *adminController) describeReplacement(shard domain.ShardID) admin.ShardR
 		reply.UnfilledShard = fill.Shard
 	}
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) && !c.nodes.isLive(node.ID) {
+		if node.HasRole(cluster.RoleGateway) && !c.Nodes.IsLive(node.ID) {
 			reply.UninformedGateways = append(reply.UninformedGateways, node.ID)
 		}
 	}
@@ -76,43 +77,11 @@ func (c *adminController) describeReplacement(shard domain.ShardID) admin.ShardR
 // a recovery in its view can pass on a late acknowledgement of the replaced shard.
 func (c *adminController) getGatewayProgress(state *cluster.State, version uint64) admin.Progress {
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) && c.nodes.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version && !failpoint.IsEnabled("recovery-ignores-stale-gateways") {
+		if node.HasRole(cluster.RoleGateway) && c.Nodes.IsLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version && !failpoint.IsEnabled("recovery-ignores-stale-gateways") {
 			return admin.Progress{Remaining: fmt.Sprintf("gateway %d has not received catalog version %d", node.ID, version)}
 		}
 	}
 	return admin.Progress{IsDone: true}
-}
-
-func listFillProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
-	for _, recovery := range state.Recoveries {
-		if recovery.IsFilling {
-			problems = append(problems, admin.Problem{
-				Description:   fmt.Sprintf("the keys of the lost shard %d are refused until `kshard recover shard %[1]d` has finished, with --backup or --empty", recovery.Shard),
-				AffectedTypes: listAffectedTypes(state, types, recovery.Successor),
-			})
-		}
-	}
-	return problems
-}
-
-// describeMissingSource returns a clause for a shard without a leader, or "" unless it was founded from another shard's replica.
-func describeMissingSource(state *cluster.State, shard domain.ShardID) string {
-	origin := state.FindOrigin(shard)
-	if origin == nil || origin.Source == 0 {
-		return ""
-	}
-	return fmt.Sprintf("; if it has had no leader since it replaced shard %d, start node %d; failing that, `kshard recover catalog` uses the other replicas of shard %[1]d",
-		origin.Shard, origin.Source.GetNode())
-}
-
-// describeRecoveryWait returns a clause for a shard without a leader, whose absent nodes are a minority, or "" if no recovery explains that.
-func describeRecoveryWait(state *cluster.State, shard domain.ShardID, absent []domain.NodeID) string {
-	clause := describeMissingSource(state, shard)
-	if slices.Sort(absent); shard != domain.CatalogShard && len(state.FormerClusterIDs) > 0 && len(absent) > 0 {
-		clause = fmt.Sprintf("; its first election after a catalog recovery also needs its longest log: start nodes %v, or run `kshard recover shard %d` if their disks are lost%s",
-			slices.Compact(absent), shard, clause)
-	}
-	return clause
 }
 
 // listSurvivors returns the replicas of shard that answer and have data, with the longest log first.
@@ -154,12 +123,12 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	source := &wire.SurvivorReply{}
 	switch {
 	case failpoint.IsEnabled("recovery-of-a-healthy-shard"):
-	case c.groups.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
+	case c.Groups.ObserveShard(shard.ID).HasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
 		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
 	case request.IsEmpty:
 	case len(survivors) == 0:
 		return plan, source.Log, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty%s",
-			shard.ID, plan.LostNodes, describeMissingSource(state, shard.ID))
+			shard.ID, plan.LostNodes, clusterstatus.DescribeMissingSource(state, shard.ID))
 	default:
 		source = survivors[0]
 	}
@@ -172,7 +141,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	}
 	remaining := *state
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
-	hosts := c.nodes.listFounderHosts(&remaining, unresponsive)
+	hosts := c.Nodes.ListFounderHosts(&remaining, unresponsive)
 	for index, host := range hosts {
 		// The operator has just replaced this disk. Only a repeated failure shows that the node is unreliable.
 		if slices.Contains(plan.LostNodes, host.ID) && host.Penalty.GetLevel() <= 1 {
@@ -190,10 +159,10 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 // omitSmallHosts omits the hosts on which a copy of shard is known not to fit, the smallest first, while enough remain.
 // A survivor's node reuses the space of its replica.
 func (c *adminController) omitSmallHosts(state *cluster.State, shard *cluster.Shard, hosts []placement.Node, survivors []domain.ReplicaID) []placement.Node {
-	usableBytes := c.listUsableBytes(state)
+	usableBytes := c.ListUsableBytes(state)
 	small := slices.DeleteFunc(slices.Clone(hosts), func(host placement.Node) bool {
 		byteCount, isKnown := usableBytes[host.ID]
-		return !isKnown || byteCount >= c.getReplicaBytes(shard.ID) || slices.ContainsFunc(survivors, func(id domain.ReplicaID) bool { return id.GetNode() == host.ID })
+		return !isKnown || byteCount >= c.GetReplicaBytes(shard.ID) || slices.ContainsFunc(survivors, func(id domain.ReplicaID) bool { return id.GetNode() == host.ID })
 	})
 	slices.SortStableFunc(small, func(a, b placement.Node) int { return cmp.Compare(usableBytes[a.ID], usableBytes[b.ID]) })
 	small = small[:min(len(small), max(len(hosts)-len(shard.ListVoters()), 0))]

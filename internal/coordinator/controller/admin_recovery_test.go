@@ -78,7 +78,7 @@ func TestNewControllerSelectsNodesOnWhichALostShardFits(t *testing.T) {
 func checkRecoveryAvoidsSmallNodes(t *testing.T, shouldRestartCoordinators bool) error {
 	c := startCluster(t, 1, 7)
 	c.storePods()
-	replicas := c.getStatus().Shards[0].Replicas
+	replicas := c.GetStatus().Shards[0].Replicas
 	var plan admin.ShardRecovery
 	requestPlan := func() bool {
 		return c.callAdmin(admin.MethodRecoverShard, admin.RecoverShardRequest{Shard: 1}, &plan) == nil

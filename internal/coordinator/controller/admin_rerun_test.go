@@ -16,7 +16,7 @@ import (
 // interruptCall crashes the catalog's leader as soon as a call has changed the number of rules or shards.
 // It returns a function that sends the client's retry.
 func (c *testCluster) interruptCall(method string, request any) func(reply any) error {
-	leader, gateway, payload := c.getStatus().Catalog.Leader, c.nodes[gatewayID], c.encodeCall(method, request)
+	leader, gateway, payload := c.GetStatus().Catalog.Leader, c.nodes[gatewayID], c.encodeCall(method, request)
 	previous := c.nodes[leader].View.GetState()
 	var attempt *eventloop.Task
 	c.processes[gatewayID].Run(func() {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -12,7 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
-	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 )
 
 func (c *adminController) moveTarget(task *eventloop.Task, request admin.MoveRequest) (admin.Goal, error) {
@@ -51,7 +50,7 @@ func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.Placemen
 
 // listEmptyTargetWarnings takes the span of target. A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
 func (c *adminController) listEmptyTargetWarnings(task *eventloop.Task, target admin.Target, span keyspace.Span) []string {
-	if !target.IsResource() || !c.keys.isKnownEmpty(task, span) {
+	if !target.IsResource() || !c.keys.IsKnownEmpty(task, span) {
 		return nil
 	}
 	return []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
@@ -60,8 +59,8 @@ func (c *adminController) listEmptyTargetWarnings(task *eventloop.Task, target a
 // replaceRules makes rules the only ones inside span, which target names. The goal ends with warnings.
 func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule, warnings ...string) (admin.Goal, error) {
 	goal := admin.Goal{Warnings: c.listEmptyTargetWarnings(task, target, span)}
-	c.planLock.acquire(task)
-	defer c.planLock.release()
+	c.planLock.Acquire(task)
+	defer c.planLock.Release()
 	previous, command := c.View.GetState(), catalogstate.ReplaceRules{Span: span, Rules: rules}
 	// The goal comes from this state, since the view lacks rules if a receipt answers command after a cancellation.
 	state, _, err := catalogstate.ApplyCommand(previous, command)
@@ -72,48 +71,13 @@ func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target
 	if released := slices.DeleteFunc(state.ListGeneralShards(state.Rules), func(id domain.ShardID) bool { return slices.Contains(wereGeneral, id) }); len(released) > 0 {
 		goal.Warnings = append(goal.Warnings, fmt.Sprintf("shards %v are no longer reserved, so the balancer may move other keys to them", released))
 	}
-	goal.Rules = slices.DeleteFunc(describeRules(state), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
+	goal.Rules = slices.DeleteFunc(clusterstatus.DescribeRules(state), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
 	goal.Warnings = append(goal.Warnings, warnings...)
 	return goal, c.Catalog.ExecuteWithReply(task, goal, command)
 }
 
 func (c *adminController) listRules(*eventloop.Task, struct{}) ([]admin.Rule, error) {
-	return describeRules(c.View.GetState()), nil
-}
-
-// describeRules returns an element for each element of state.Rules.
-func describeRules(state *cluster.State) []admin.Rule {
-	if len(state.Rules) == 0 {
-		return []admin.Rule{}
-	}
-	violations := convertRules(state.Rules).ListViolations(state.Routing)
-	return evaluateRules(state, len(violations), func(index int) keyspace.Route { return violations[index] })
-}
-
-// evaluateRules is describeRules for violationCount sorted, disjoint routes. Tests count the calls of getViolation.
-func evaluateRules(state *cluster.State, violationCount int, getViolation func(index int) keyspace.Route) []admin.Rule {
-	described, hasViolation := make([]admin.Rule, len(state.Rules)), map[domain.ShardID]bool{}
-	for index := range violationCount {
-		hasViolation[getViolation(index).Shard] = true
-	}
-	for index, rule := range state.Rules {
-		result := admin.Rule{Span: rule.GetSpan(), Kind: admin.RulePin, Shards: rule.Shards, ShardCount: rule.SpreadCount}
-		// A scan for each of thousands of rules would block the catalog's loop.
-		next := sort.Search(violationCount, func(index int) bool {
-			end := getViolation(index).End
-			return end == "" || end > result.Start
-		})
-		result.IsSatisfied = next == violationCount || !getViolation(next).Overlaps(result.Span)
-		if rule.IsExclusive {
-			result.Kind = admin.RuleReserve
-			result.IsSatisfied = result.IsSatisfied && !slices.ContainsFunc(rule.Shards, func(id domain.ShardID) bool { return hasViolation[id] })
-		} else if rule.SpreadCount > 0 {
-			result.Kind = admin.RuleSpread
-			result.IsSatisfied = result.IsSatisfied && len(balancer.ListOwners(state.Routing, result.Span)) == rule.SpreadCount
-		}
-		described[index] = result
-	}
-	return described
+	return clusterstatus.DescribeRules(c.View.GetState()), nil
 }
 
 func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRulesRequest) (cleared []admin.Rule, err error) {
@@ -124,13 +88,13 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 		}
 	}
 	c.Catalog.EnterAdminScope(task, c.newRuleScope(span))
-	c.planLock.acquire(task)
-	defer c.planLock.release()
+	c.planLock.Acquire(task)
+	defer c.planLock.Release()
 	state, command := c.View.GetState(), catalogstate.ReplaceRules{Span: span}
 	if _, _, err = catalogstate.ApplyCommand(state, command); err != nil {
 		return nil, err
 	}
-	for _, rule := range describeRules(state) {
+	for _, rule := range clusterstatus.DescribeRules(state) {
 		if rule.Overlaps(span) {
 			rule.Span = rule.Intersect(span)
 			cleared = append(cleared, rule)
@@ -145,8 +109,8 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		return reply, err
 	}
 	c.Catalog.EnterAdminScope(task, scope)
-	c.planLock.acquire(task)
-	defer c.planLock.release()
+	c.planLock.Acquire(task)
+	defer c.planLock.Release()
 	state := c.View.GetState()
 	var commands []catalogstate.Command
 	addCommand := func(command catalogstate.Command, format string, arguments ...any) {
@@ -157,7 +121,7 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 	case request.Target != nil:
 		span := scope.Span
 		var reservedShards []domain.ShardID
-		for _, rule := range describeRules(state) {
+		for _, rule := range clusterstatus.DescribeRules(state) {
 			if rule.Overlaps(span) && !rule.IsSatisfied {
 				addCommand(catalogstate.ReplaceRules{Span: rule.Span}, "the %s rule for %v", rule.Kind, rule.Span)
 				if rule.Kind == admin.RuleReserve {
@@ -183,11 +147,11 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		if node.IsDraining {
 			addCommand(catalogstate.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
 		}
-		if failures := c.nodes.getFailures(*node); failures.Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
-			c.nodes.forgetFailures(node.ID)
+		if failures := c.Nodes.GetFailures(*node); failures.Penalty.FailureCount > 0 && !c.Nodes.IsDown(node.ID) {
+			c.Nodes.ForgetFailures(node.ID)
 			defer func() {
 				if errors.Is(err, catalogstate.ErrSuperseded) {
-					c.nodes.failures[node.ID] = failures
+					c.Nodes.Failures[node.ID] = failures
 				}
 			}()
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))

@@ -152,5 +152,5 @@ func TestSupersededCancelKeepsThePenalty(t *testing.T) {
 	sendCancel := c.startCommand(testCommand{admin.MethodCancel, admin.CancelRequest{Node: firstStorageID}})
 	require.False(t, c.startCommand(testCommand{admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID}})())
 	require.True(t, sendCancel())
-	require.Positive(t, c.getStatus().Nodes[firstStorageID-1].FailureCount)
+	require.Positive(t, c.GetStatus().Nodes[firstStorageID-1].FailureCount)
 }

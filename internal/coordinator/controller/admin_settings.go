@@ -29,7 +29,7 @@ func (c *adminController) updateSettings(task *eventloop.Task, request admin.Set
 		IsBalancerEnabled: settings.IsBalancerEnabled,
 	}
 	otherCount := 0
-	for _, shard := range listDataShards(state) {
+	for _, shard := range state.ListDataShards() {
 		if len(shard.ListVoters()) != settings.ReplicaCount {
 			otherCount++
 		}
@@ -45,6 +45,6 @@ func (c *adminController) updateSettings(task *eventloop.Task, request admin.Set
 }
 
 func (c *adminController) finishUpgrade(task *eventloop.Task, _ struct{}) (codec.Version, error) {
-	command := c.versions.prepareActivation(task)
+	command := c.versions.PrepareActivation(task)
 	return command.Version, c.executeCommands(task, command)
 }

@@ -25,7 +25,7 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	}
 	// The parts may go to any shard.
 	c.Catalog.EnterAdminScope(task, c.newRuleScope(span, c.View.GetState().ListGeneralShards(nil)...))
-	c.groups.probeGroups(task, listDataShards(c.View.GetState()))
+	c.Groups.ProbeGroups(task, c.View.GetState().ListDataShards())
 	boundaries, err := c.selectBoundaries(task, span, request)
 	if err != nil {
 		return admin.Goal{}, err
@@ -36,7 +36,7 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	if len(shards) == 0 {
 		shards = state.ListGeneralShards(listOtherRules(state, span))
 	}
-	if shards = slices.DeleteFunc(shards, func(id domain.ShardID) bool { return !c.groups.observeShard(id).hasLeader() }); len(shards) == 0 {
+	if shards = slices.DeleteFunc(shards, func(id domain.ShardID) bool { return !c.Groups.ObserveShard(id).HasLeader() }); len(shards) == 0 {
 		return admin.Goal{}, errors.New("no shard that could receive a part has a leader; see `kshard status`")
 	}
 	c.sortByLoad(state, shards)
@@ -90,7 +90,7 @@ func (c *adminController) selectBoundaries(task *eventloop.Task, span keyspace.S
 		if request.Parts < 2 || request.Parts > balancer.MaxPartCount {
 			return nil, fmt.Errorf("--parts is %d, but must be from 2 to %d", request.Parts, balancer.MaxPartCount)
 		}
-		profile, err := c.keys.measureSpan(task, span, request.Parts)
+		profile, err := c.keys.MeasureSpan(task, span, request.Parts)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +126,7 @@ func (c *adminController) sortByLoad(state *cluster.State, shards []domain.Shard
 		routeCounts[route.Shard]++
 	}
 	slices.SortStableFunc(shards, func(a, b domain.ShardID) int {
-		loadA, loadB := c.groups.observeShard(a).getLoad(), c.groups.observeShard(b).getLoad()
+		loadA, loadB := c.Groups.ObserveShard(a).GetLoad(), c.Groups.ObserveShard(b).GetLoad()
 		return cmp.Or(cmp.Compare(loadA.ReadsPerSecond+loadA.WritesPerSecond, loadB.ReadsPerSecond+loadB.WritesPerSecond),
 			cmp.Compare(loadA.ByteCount, loadB.ByteCount), cmp.Compare(routeCounts[a], routeCounts[b]))
 	})

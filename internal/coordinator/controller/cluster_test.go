@@ -147,7 +147,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := c.GetTime() + waitTimeout; !condition(); c.RunFor(100 * time.Millisecond) {
 		if c.GetTime() > deadline {
-			require.FailNow(c.t, "timeout waiting until "+description, "%+v", c.getStatus())
+			require.FailNow(c.t, "timeout waiting until "+description, "%+v", c.GetStatus())
 		}
 	}
 }
@@ -161,7 +161,7 @@ func (c *testCluster) waitForGoal(goal admin.Goal) {
 	})
 }
 
-func (c *testCluster) getStatus() (status admin.Status) {
+func (c *testCluster) GetStatus() (status admin.Status) {
 	c.t.Helper()
 	require.NoError(c.t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true}, &status))
 	return status
@@ -170,7 +170,7 @@ func (c *testCluster) getStatus() (status admin.Status) {
 func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.waitUntil("there is no problem", func() bool {
-		return !slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool {
+		return !slices.ContainsFunc(c.GetStatus().Problems, func(problem admin.Problem) bool {
 			return c.options.Settings.ReplicaCount > 1 || !strings.Contains(problem.Description, "has 1 of the 3 replicas")
 		})
 	})
@@ -198,5 +198,5 @@ func (c *testCluster) requireKey(key string) {
 }
 
 func (c *testCluster) findOwner(key string) domain.ShardID {
-	return keyspace.Table(c.getStatus().Spans).FindRoute(key).Shard
+	return keyspace.Table(c.GetStatus().Spans).FindRoute(key).Shard
 }

@@ -10,18 +10,15 @@
 //
 // Each part owns its state, which only the event loop may touch:
 //
-//	nodeMonitor, groupMonitor  liveness and penalties of nodes; leaders, replicas and load of groups
-//	replicaController          repairs, drains and replica moves
-//	spanController             which spans move
-//	moveController             the steps of each move
-//	deletionController         the end of each range deletion
-//	leaderController           leadership transfers
-//	keySurveyor                key counts and sizes
-//	statusReporter             status, problems and metrics
-//	adminController            the admin API
+//	replicaController   repairs, drains and replica moves
+//	spanController      which spans move
+//	moveController      the steps of each move
+//	deletionController  the end of each range deletion
+//	leaderController    leadership transfers
+//	adminController     the admin API
 //
-// All parts read the two monitors, through observer. They see each other only through the interfaces
-// in their fields.
+// All parts read the measurements of package monitor, and see each other only through the interfaces in their
+// fields. Packages balancer and placement compute their plans, and clusterstatus describes the result.
 package controller
 
 import (
@@ -31,45 +28,17 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
-	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
-
-// Catalog is the part of *catalog.Client that the controller uses.
-type Catalog interface {
-	AddLeadershipListener(listener func(isLeader bool))
-	SetAdminHandler(handler catalog.AdminHandler)
-	EnterAdminScope(task *eventloop.Task, scope catalogstate.AdminScope)
-	Execute(task *eventloop.Task, command catalogstate.Command) (catalogstate.Result, error)
-	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalogstate.Command) error
-	GetContact(node domain.NodeID) catalog.Contact
-	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalogstate.NodeVersion
-	FindRevision(age time.Duration) domain.Revision
-	FindAge(revision domain.Revision) time.Duration
-	GetHistoryAge() time.Duration
-	GetElapsedTime() time.Duration
-}
-
-// ShardClient is the part of *shardclient.Client that the controller uses.
-type ShardClient interface {
-	CallLeader(task *eventloop.Task, request wire.ShardRequest, timeout time.Duration) wire.ShardReply
-	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
-}
-
-// Sequencer is the part of *sequencer.Client that the controller uses.
-type Sequencer interface {
-	Allocate(count int, done func(sequencer.Range))
-}
 
 // Options configure a controller. A zero duration or rate selects its default.
 type Options struct {
 	View      *cluster.View
-	Catalog   Catalog
-	Shards    ShardClient
-	Sequencer Sequencer
+	Catalog   monitor.Catalog
+	Shards    monitor.ShardClient
+	Sequencer monitor.Sequencer
 	// ListAbsentWitnesses is that of the node's rafthost.Host.
 	ListAbsentWitnesses func() []domain.NodeID
 	// DeadNodeTimeout is the silence after which a node's replicas are replaced.
@@ -91,16 +60,16 @@ const (
 )
 
 // MinDeadNodeTimeout is the silence after which a node counts as down at all.
-const MinDeadNodeTimeout = liveNodeTimeout
+const MinDeadNodeTimeout = monitor.LiveNodeTimeout
 
 // controller connects the parts of one term of catalog leadership, and runs their tasks.
 type controller struct {
-	*term
+	*monitor.Term
 	services  []*eventloop.Task
 	replicas  *replicaController
 	moves     *moveController
 	deletions deletionController
-	status    *statusReporter
+	status    *clusterstatus.Reporter
 	admin     *adminController
 }
 
@@ -141,23 +110,22 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 }
 
 func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor) *controller {
-	t := &term{Options: options, loop: loop}
-	o := observer{
-		term:   t,
-		nodes:  &nodeMonitor{term: t, failures: map[domain.NodeID]cluster.NodeFailures{}},
-		groups: &groupMonitor{term: t, shards: map[domain.ShardID]*shardObservation{}},
+	t := &monitor.Term{
+		Loop: loop, View: options.View, Catalog: options.Catalog, Shards: options.Shards, Sequencer: options.Sequencer,
+		ListAbsentWitnesses: options.ListAbsentWitnesses, DeadNodeTimeout: options.DeadNodeTimeout,
 	}
-	repairs := repairMonitor{observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
-	c := &controller{term: t, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
-	c.deletions = deletionController{term: t, startVersion: options.View.GetState().Version, progressDeadlines: map[deletionStepKey]time.Duration{}}
-	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
-	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
-	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}
-	c.status = &statusReporter{observer: o, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
-	c.admin = &adminController{observer: o, planLock: spans.planLock, status: c.status, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
+	o := monitor.NewObserver(t)
+	repairs := repairMonitor{Observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
+	c := &controller{Term: t, replicas: &replicaController{Observer: o, repairs: repairs}, moves: newMoveController(o, outages, options.MoveBytesPerSecond)}
+	c.deletions = deletionController{Term: t, startVersion: options.View.GetState().Version, progressDeadlines: map[deletionStepKey]time.Duration{}}
+	formation, disks, versions, keys := &formationController{Observer: o, timeout: options.FormationTimeout}, &diskController{o}, &versionController{t, options.ActivationDelay}, &monitor.KeySurveyor{Observer: o}
+	spans := &spanController{Observer: o, moves: c.moves, planLock: &eventloop.TaskLock{}}
+	leaders := &leaderController{Observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}
+	c.status = &clusterstatus.Reporter{Observer: o, Replicas: c.replicas, Moves: c.moves, Keys: keys, Versions: versions}
+	c.admin = &adminController{Observer: o, planLock: spans.planLock, status: c.status, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
 	for _, service := range []func(*eventloop.Task){
-		formation.formCluster, o.groups.monitorShards, spans.placeSpans, c.replicas.repairReplicas, leaders.placeLeaders, disks.relieveDiskPressure,
-		keys.repeatSurveys, versions.activateVersionAfterDelay, c.replicas.moveReplicas, leaders.publishSlowNodes, o.nodes.recordFailures,
+		formation.formCluster, o.Groups.MonitorShards, spans.placeSpans, c.replicas.repairReplicas, leaders.placeLeaders, disks.relieveDiskPressure,
+		keys.RepeatSurveys, versions.activateVersionAfterDelay, c.replicas.moveReplicas, leaders.publishSlowNodes, o.Nodes.RecordFailures,
 	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}
@@ -179,5 +147,13 @@ func (c *controller) handleCatalogChange() {
 	c.moves.synchronizeTasks(state)
 	c.deletions.synchronizeTasks(state)
 	c.replicas.synchronizeTasks(state)
-	c.changed.Broadcast()
+	c.Changed.Broadcast()
+}
+
+// GetStatistics returns nil unless the node leads the catalog. It sends no message.
+func (r *Runner) GetStatistics() *clusterstatus.Statistics {
+	if r.current == nil {
+		return nil
+	}
+	return r.current.status.GetStatistics()
 }

@@ -57,7 +57,7 @@ func (c *testCluster) runCrashCycle(uptime, downtime time.Duration, nodes ...dom
 }
 
 func (c *testCluster) restartCatalogLeader() {
-	leader := c.getStatus().Catalog.Leader
+	leader := c.GetStatus().Catalog.Leader
 	c.stopNode(leader)
 	c.RunFor(time.Second)
 	c.startNode(leader)
@@ -107,7 +107,7 @@ func TestRepairPrefersASpareWithoutAPenalty(t *testing.T) {
 	c := startClusterInZones(t, 1, "", "", "")
 	unreliable, reliable := c.addCrashLoopNode(cluster.RoleStorage), c.startNewNode(cluster.RoleStorage, "")
 	c.stopUntilRepaired(firstStorageID)
-	require.Contains(t, c.getStatus().Shards[0].Replicas, reliable)
+	require.Contains(t, c.GetStatus().Shards[0].Replicas, reliable)
 
 	c.stopNode(unreliable)
 	c.startNode(unreliable)
@@ -137,13 +137,13 @@ func TestCatalogDoesNotGrowOntoNodesInACrashLoop(t *testing.T) {
 	c.addCrashLoopNode(cluster.RoleCoordinator)
 	c.startNewNode(cluster.RoleCoordinator, "")
 	c.RunFor(15 * time.Second)
-	require.Len(t, c.getStatus().Catalog.Replicas, 3)
-	c.waitUntil("the catalog has five replicas", func() bool { return len(c.getStatus().Catalog.Replicas) == 5 })
+	require.Len(t, c.GetStatus().Catalog.Replicas, 3)
+	c.waitUntil("the catalog has five replicas", func() bool { return len(c.GetStatus().Catalog.Replicas) == 5 })
 }
 
 // waitForFourthReplica returns its node as soon as the catalog leader has recorded it.
 func (c *testCluster) waitForFourthReplica(shard domain.ShardID) domain.NodeID {
-	view := c.nodes[c.getStatus().Catalog.Leader].View
+	view := c.nodes[c.GetStatus().Catalog.Leader].View
 	require.True(c.t, c.RunUntil(waitTimeout, func() bool { return len(view.GetState().FindShard(shard).Replicas) == 4 }))
 	return view.GetState().FindShard(shard).Replicas[3].ID.GetNode()
 }
@@ -171,7 +171,7 @@ func TestReplicaMoveIsRevertedWhenItsDestinationFails(t *testing.T) {
 func TestDrainDoesNotShrinkACatalogThatLacksOtherReplicas(t *testing.T) {
 	c := startClusterInZones(t, 1, "", "", "")
 	added := []domain.NodeID{c.startNewNode(cluster.RoleCoordinator, ""), c.startNewNode(cluster.RoleCoordinator, "")}
-	c.waitUntil("the catalog has five replicas", func() bool { return len(c.getStatus().Catalog.Replicas) == 5 })
+	c.waitUntil("the catalog has five replicas", func() bool { return len(c.GetStatus().Catalog.Replicas) == 5 })
 	c.waitUntilHealthy()
 	for _, id := range added {
 		c.stopNode(id)

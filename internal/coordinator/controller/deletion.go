@@ -1,17 +1,16 @@
 package controller
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 const (
@@ -29,10 +28,10 @@ const (
 
 // deletionController ends the range deletions that gateways have started.
 type deletionController struct {
-	*term
+	*monitor.Term
 	// startVersion is the catalog version at the start of the term.
 	startVersion uint64
-	steps        taskSet[deletionStepKey]
+	steps        eventloop.TaskSet[deletionStepKey]
 	// progressDeadlines holds when the shard of each running step counts as stalled.
 	progressDeadlines map[deletionStepKey]time.Duration
 	shardFinished     eventloop.Signal
@@ -62,7 +61,7 @@ func listDeletionSteps(state *cluster.State) (keys []deletionStepKey) {
 }
 
 func (c *deletionController) synchronizeTasks(state *cluster.State) {
-	c.steps.synchronize(c.loop, listDeletionSteps(state), func(task *eventloop.Task, key deletionStepKey) {
+	c.steps.Synchronize(c.Loop, listDeletionSteps(state), func(task *eventloop.Task, key deletionStepKey) {
 		var command catalogstate.Command = catalogstate.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
 			timeout := deletionDecisionTimeout
@@ -76,7 +75,7 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 			c.waitForOtherShards(task, key.id)
 			command = catalogstate.FinishDeletion{ID: key.id, Shard: key.shard}
 		}
-		c.commitCommand(task, command)
+		c.CommitCommand(task, command)
 	})
 }
 
@@ -87,11 +86,11 @@ func (c *deletionController) finishDeletion(task *eventloop.Task, deletion *clus
 		request.Step, request.Span, request.Revision = wire.DeletionCommit, deletion.Span.Span, deletion.Revision
 	}
 	key, timeout, keyCount := deletionStepKey{deletion.ID, shard}, deletionProgressTimeout+progressRoundTripCount*deletion.RoundTrip, int64(0)
-	c.progressDeadlines[key] = c.loop.GetTime() + timeout
+	c.progressDeadlines[key] = c.Loop.GetTime() + timeout
 	task.RunWithRetry(func() bool {
 		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply)
 		if ok && reply.KeyCount != keyCount {
-			keyCount, c.progressDeadlines[key] = reply.KeyCount, c.loop.GetTime()+timeout
+			keyCount, c.progressDeadlines[key] = reply.KeyCount, c.Loop.GetTime()+timeout
 		}
 		return ok && reply.IsFinished
 	})
@@ -110,21 +109,10 @@ func (c *deletionController) waitForOtherShards(task *eventloop.Task, id uint64)
 		for _, shard := range deletion.PendingShards {
 			deadline = min(deadline, c.progressDeadlines[deletionStepKey{id, shard}])
 		}
-		now := c.loop.GetTime()
+		now := c.Loop.GetTime()
 		if deadline == noProgressDeadline || deadline <= now {
 			return
 		}
 		c.shardFinished.Wait(task, deadline-now)
 	}
-}
-
-func listDeletionProblems(state *cluster.State) (problems []admin.Problem) {
-	for _, deletion := range state.Deletions {
-		if deletion.Phase == cluster.DeletionCommitted {
-			problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
-				"shards %v are deleting the range %v, whose requests wait until then; its last revision with all keys is %d",
-				deletion.PendingShards, deletion.Span, deletion.Revision)})
-		}
-	}
-	return problems
 }

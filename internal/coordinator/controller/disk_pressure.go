@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 )
 
 // diskController compacts the shards that are low on space.
-type diskController struct{ observer }
+type diskController struct{ monitor.Observer }
 
 // relieveDiskPressure shortens the history of the shards that are low on space, before they refuse
 // growth: first by applying Compact calls without the minimum retention, and then without waiting
@@ -32,8 +33,8 @@ func (c *diskController) relieveDiskPressure(task *eventloop.Task) {
 		state, previous := c.View.GetState(), durations
 		durations = map[domain.ShardID]time.Duration{}
 		var requested, escalated []domain.ShardID
-		for _, shard := range listDataShards(state) {
-			if state.IsIngesting || !c.nodes.isLowOnSpace(state, shard) {
+		for _, shard := range state.ListDataShards() {
+			if state.IsIngesting || !c.Nodes.IsLowOnSpace(state, shard) {
 				continue
 			}
 			durations[shard.ID] = previous[shard.ID] + diskPressureInterval
@@ -53,7 +54,7 @@ func (c *diskController) compactShards(task *eventloop.Task, shards []domain.Sha
 	if len(shards) == 0 {
 		return
 	}
-	c.loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
+	c.Loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
 		"shards", shards, "older_than", compaction.Age, "is_requested_only", compaction.IsRequestedOnly)
-	c.tryCommand(task, catalogstate.CompactShards{ForceCompaction: compaction, Shards: shards})
+	c.TryCommand(task, catalogstate.CompactShards{ForceCompaction: compaction, Shards: shards})
 }

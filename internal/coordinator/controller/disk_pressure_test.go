@@ -70,7 +70,7 @@ func TestOnlyTheKeysOfAShardThatIsLowOnSpaceLoseHistory(t *testing.T) {
 	c := startCluster(t, 2, 6)
 	revision := c.writeHistory()
 	c.requestCompaction()
-	c.setFreeSpace(lowSpacePercent, c.getStatus().Shards[0].Replicas[0])
+	c.setFreeSpace(lowSpacePercent, c.GetStatus().Shards[0].Replicas[0])
 	c.RunFor(10 * time.Second)
 	c.requireHistory(podKey, revision, wire.StatusCompacted)
 	c.requireHistory(eventKey, revision, wire.StatusOK)
@@ -84,7 +84,7 @@ func TestOnlyTheKeysOfAShardThatIsLowOnSpaceLoseHistory(t *testing.T) {
 func TestLastingDiskPressureDiscardsHistoryAfterFiveMinutes(t *testing.T) {
 	c := startCluster(t, 2, 6)
 	revision := c.writeHistory()
-	c.setFreeSpace(lowSpacePercent, c.getStatus().Shards[0].Replicas[0])
+	c.setFreeSpace(lowSpacePercent, c.GetStatus().Shards[0].Replicas[0])
 	c.RunFor(290 * time.Second)
 	c.requireHistory(podKey, revision, wire.StatusOK)
 	c.RunFor(time.Minute)

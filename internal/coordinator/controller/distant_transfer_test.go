@@ -13,7 +13,7 @@ import (
 // The successor's vote request waits for the coordinators, and the former leader must not campaign meanwhile.
 func TestTransferSucceedsBetweenReplicasThatAreFarFromTheCoordinators(t *testing.T) {
 	c := startCluster(t, 1, 3)
-	shard := c.getStatus().Shards[0]
+	shard := c.GetStatus().Shards[0]
 	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
 		if from >= firstStorageID && to > gatewayID && to < firstStorageID {
 			return 600 * time.Millisecond

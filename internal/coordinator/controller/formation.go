@@ -8,25 +8,29 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
 const formationPollInterval = 20 * time.Millisecond
 
 // formationController creates the first shards of a cluster.
-type formationController struct{ observer }
+type formationController struct {
+	monitor.Observer
+	timeout time.Duration
+}
 
 // formCluster creates the first shards once the configured storage nodes have registered, or once
-// enough have and no other has followed for FormationTimeout.
+// enough have and no other has followed for Options.FormationTimeout.
 func (c *formationController) formCluster(task *eventloop.Task) {
-	lastCount, lastChangeTime := 0, c.loop.GetTime()
+	lastCount, lastChangeTime := 0, c.Loop.GetTime()
 	for ; len(c.View.GetState().Routing) == 0; task.Sleep(formationPollInterval) {
 		state := c.View.GetState()
-		settings, hosts := state.Settings, c.nodes.listHosts(state, cluster.RoleStorage)
+		settings, hosts := state.Settings, c.Nodes.ListHosts(state, cluster.RoleStorage)
 		if len(hosts) != lastCount {
-			lastCount, lastChangeTime = len(hosts), c.loop.GetTime()
+			lastCount, lastChangeTime = len(hosts), c.Loop.GetTime()
 		}
-		isComplete := len(hosts) >= settings.InitialStorageNodeCount || c.loop.GetTime()-lastChangeTime >= c.FormationTimeout
+		isComplete := len(hosts) >= settings.InitialStorageNodeCount || c.Loop.GetTime()-lastChangeTime >= c.timeout
 		if state.Version == 0 || len(hosts) < settings.ReplicaCount || !isComplete {
 			continue
 		}
@@ -35,8 +39,8 @@ func (c *formationController) formCluster(task *eventloop.Task) {
 			command.Nodes = append(command.Nodes, placement.SelectNodes(hosts, nil, settings.ReplicaCount))
 		}
 		command.Routing = buildInitialRouting(state.GetLayout(), command.FirstID, len(command.Nodes))
-		if c.tryCommand(task, command) {
-			c.loop.Logger.Info("formed the cluster", "shard_count", len(command.Nodes), "storage_node_count", len(hosts))
+		if c.TryCommand(task, command) {
+			c.Loop.Logger.Info("formed the cluster", "shard_count", len(command.Nodes), "storage_node_count", len(hosts))
 		}
 	}
 }

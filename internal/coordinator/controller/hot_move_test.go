@@ -96,7 +96,7 @@ func TestScanUnderWritesSurvivesTheLossOfEachLeader(t *testing.T) {
 	writers := c.startPodWriters(1, 500, 50*time.Millisecond)
 	c.RunFor(time.Second)
 	goal := c.submitCommand(admin.MethodMove, movePods)
-	for _, shard := range c.getStatus().Shards {
+	for _, shard := range c.GetStatus().Shards {
 		c.RunFor(time.Second)
 		require.EqualValues(t, 1, c.findOwner(podKey))
 		c.stopNode(shard.Leader)
@@ -176,7 +176,7 @@ func TestExportThatIsLostAfterTheFenceLosesNoKey(t *testing.T) {
 			return exportCount > lostCount
 		}
 		c.submitCommand(admin.MethodMove, movePods)
-		c.waitUntil("the move has finished or is aborted", func() bool { return isFenced && len(c.getStatus().Moves) == 0 })
+		c.waitUntil("the move has finished or is aborted", func() bool { return isFenced && len(c.GetStatus().Moves) == 0 })
 		require.Positive(t, exportCount)
 		c.Filter = nil
 		c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
@@ -205,7 +205,7 @@ func TestScanFinishesIfEachExportIsSlow(t *testing.T) {
 	writers := c.startPodWriters(1, 1<<10, 50*time.Millisecond)
 	c.RunFor(time.Second)
 	writers.isStopped = true
-	source := c.processes[c.getStatus().Shards[0].Leader].Loop
+	source := c.processes[c.GetStatus().Shards[0].Leader].Loop
 	source.Driver = slowDiskDriver{source.Driver, source, readDelay}
 	c.submitCommand(admin.MethodMove, movePods)
 	c.waitUntil("shard 2 owns the pods", func() bool { return c.findOwner(podKey) == 2 })

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -44,23 +45,23 @@ func (c *leaderController) getCandidate(node domain.NodeID) *leaderCandidate {
 
 func (c *leaderController) updatePenalty(node domain.NodeID, isFailing bool) {
 	penalty := &c.getCandidate(node).penalty
-	*penalty = penalty.Update(c.loop.GetTime(), isFailing, backoff.NewLimits(c.loop.Tuning.Placement.MinRecoveryDelay, c.loop.Tuning.Health.MaxPenaltyDelay))
+	*penalty = penalty.Update(c.Loop.GetTime(), isFailing, backoff.NewLimits(c.Loop.Tuning.Placement.MinRecoveryDelay, c.Loop.Tuning.Health.MaxPenaltyDelay))
 }
 
 // recordLoss penalizes node for a leadership that it has lost to a fault. One fault ends all its leaderships, but
 // their losses are observed at different times.
 func (c *leaderController) recordLoss(node domain.NodeID) {
-	if candidate := c.getCandidate(node); !candidate.penalty.IsActive && c.loop.GetTime() >= candidate.plannedLossEnd {
+	if candidate := c.getCandidate(node); !candidate.penalty.IsActive && c.Loop.GetTime() >= candidate.plannedLossEnd {
 		c.updatePenalty(node, true)
 	}
 }
 
 func (c *leaderController) expectLoss(node domain.NodeID) {
-	c.getCandidate(node).plannedLossEnd = c.loop.GetTime() + 2*c.loop.Tuning.Balancer.MonitorInterval
+	c.getCandidate(node).plannedLossEnd = c.Loop.GetTime() + 2*c.Loop.Tuning.Balancer.MonitorInterval
 }
 
 func (c *leaderController) isReportOverdue(node domain.NodeID) bool {
-	return c.Catalog.GetContact(node).Silence > maxReportAge+catalog.HeartbeatInterval/2+c.loop.GetPath(node).RoundTrip
+	return c.Catalog.GetContact(node).Silence > monitor.MaxReportAge+catalog.HeartbeatInterval/2+c.Loop.GetPath(node).RoundTrip
 }
 
 // getCost returns the sum of the reasons why node should not lead shard.
@@ -82,7 +83,7 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	if c.getCandidate(node).detector.SlowResource != "" {
 		cost += costSlow
 	}
-	if c.getCandidate(node).penalty.IsActive || c.nodes.isStopped(*record) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 ||
+	if c.getCandidate(node).penalty.IsActive || c.Nodes.IsStopped(*record) || c.Nodes.GetFailures(*record).Penalty.GetLevel() > 1 ||
 		contact.Report.IsCold || contact.Report.IsNearFull {
 		cost += costUnproven
 	}
@@ -100,27 +101,13 @@ func lacksMajority(shard cluster.Shard, unreachablePeers []domain.NodeID) bool {
 // updateCandidates advances the penalties, and compares the latencies in each node's report with those of its Raft peers.
 func (c *leaderController) updateCandidates(state *cluster.State) {
 	for _, node := range state.Nodes {
-		if c.nodes.isStopped(node) {
+		if c.Nodes.IsStopped(node) {
 			c.expectLoss(node.ID)
 		}
-		c.updatePenalty(node.ID, c.isReportOverdue(node.ID) && !c.nodes.isStopped(node))
-		report, _ := c.nodes.findRecentReport(node.ID)
-		c.getCandidate(node.ID).detector.AddSample(c.loop.GetTime(), c.loop.Tuning.Placement, report.Latencies, func() []health.Sample { return c.nodes.listPeerSamples(state, node.ID) })
+		c.updatePenalty(node.ID, c.isReportOverdue(node.ID) && !c.Nodes.IsStopped(node))
+		report, _ := c.Nodes.FindRecentReport(node.ID)
+		c.getCandidate(node.ID).detector.AddSample(c.Loop.GetTime(), c.Loop.Tuning.Placement, report.Latencies, func() []health.Sample { return c.Nodes.ListPeerSamples(state, node.ID) })
 	}
-}
-
-func (m *nodeMonitor) listPeerSamples(state *cluster.State, node domain.NodeID) (samples []health.Sample) {
-	for _, peer := range health.ListPeers(state, node) {
-		if report, isFound := m.findRecentReport(peer); isFound {
-			samples = append(samples, report.Latencies)
-		}
-	}
-	return samples
-}
-
-// isStillSlow is false for a node that has a SlowResource only because its penalty lasts.
-func (m *nodeMonitor) isStillSlow(state *cluster.State, node cluster.Node) bool {
-	return node.SlowResource != "" && !health.HasRecovered(m.loop.Tuning.Placement, m.Catalog.GetContact(node.ID).Report.Latencies, m.listPeerSamples(state, node.ID))
 }
 
 // publishSlowNodes maintains Node.SlowResource, by which gateways avoid a node. No transfer waits for it,
@@ -129,9 +116,9 @@ func (c *leaderController) publishSlowNodes(task *eventloop.Task) {
 	for ; ; task.Sleep(leaderInterval) {
 		for _, node := range c.View.GetState().Nodes {
 			resource := c.getCandidate(node.ID).detector.SlowResource
-			if resource != node.SlowResource && c.tryCommand(task, catalogstate.SetSlowResource{Node: node.ID, Resource: resource}) {
+			if resource != node.SlowResource && c.TryCommand(task, catalogstate.SetSlowResource{Node: node.ID, Resource: resource}) {
 				sample := c.Catalog.GetContact(node.ID).Report.Latencies
-				c.loop.Logger.Warn("node speed changed", "measured_node", node.ID, "slow_resource", resource,
+				c.Loop.Logger.Warn("node speed changed", "measured_node", node.ID, "slow_resource", resource,
 					"cpu_latency", sample.CPU, "disk_latency", sample.Disk, "network_latency", sample.Network)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -24,7 +25,7 @@ const (
 // leaderController is the only place that decides where a leader belongs. A leadership moves to a follower
 // with a lower cost; back to the slow node that it was taken from; or to even out the load.
 type leaderController struct {
-	observer
+	monitor.Observer
 	candidates  map[domain.NodeID]*leaderCandidate
 	leaderships map[domain.ShardID]*leadership
 	// balancePlan is the plan of balanceTime.
@@ -34,7 +35,7 @@ type leaderController struct {
 
 // leadership is what leaderController remembers about one group.
 type leadership struct {
-	// group is the last observation with a leader.
+	// Group is the last observation with a leader.
 	group     wire.GroupReply
 	isProbing bool
 	// origin is zero, or the slow node that the leadership was taken from.
@@ -57,10 +58,10 @@ func (c *leaderController) placeLeaders(task *eventloop.Task) {
 		// Nothing here waits for a reply, because the link to a leader that must be replaced may take seconds.
 		for _, transfer := range c.planTransfers(state) {
 			leader := c.leaderships[transfer.Shard].group.Leader
-			c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
+			c.Loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
 			c.expectLoss(leader)
 			c.leaderships[transfer.Shard].successor = transfer.Node
-			c.loop.Call(leader, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout, func(wire.Message, error) {})
+			c.Loop.Call(leader, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, monitor.ProbeTimeout, func(wire.Message, error) {})
 		}
 	}
 }
@@ -69,16 +70,16 @@ func (c *leaderController) placeLeaders(task *eventloop.Task) {
 func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster.Shard) {
 	known := cmp.Or(c.leaderships[shard.ID], &leadership{})
 	c.leaderships[shard.ID] = known
-	if observation := c.groups.observeShard(shard.ID); observation.hasLeader() {
-		if observation.group.Leader != known.group.Leader {
+	if observation := c.Groups.ObserveShard(shard.ID); observation.HasLeader() {
+		if observation.Group.Leader != known.group.Leader {
 			c.recordLoss(known.group.Leader)
-			known.optimalTime = c.loop.GetTime()
+			known.optimalTime = c.Loop.GetTime()
 		}
-		if observation.group.Term != known.group.Term {
-			c.updateFailedTransfers(known, known.successor != 0 && known.successor != observation.group.Leader)
+		if observation.Group.Term != known.group.Term {
+			c.updateFailedTransfers(known, known.successor != 0 && known.successor != observation.Group.Leader)
 			known.successor = 0
 		}
-		known.group = observation.group
+		known.group = observation.Group
 	}
 	c.updateFailedTransfers(known, false)
 	hasCost := func(replica cluster.Replica) bool {
@@ -86,21 +87,21 @@ func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster
 	}
 	if !known.isProbing && (known.origin != 0 || slices.ContainsFunc(shard.Replicas, hasCost)) {
 		known.isProbing = true
-		c.loop.StartTask(func(task *eventloop.Task) {
-			c.groups.probeGroups(task, []cluster.Shard{shard})
+		c.Loop.StartTask(func(task *eventloop.Task) {
+			c.Groups.ProbeGroups(task, []cluster.Shard{shard})
 			known.isProbing = false
 		})
 	}
 }
 
 func (c *leaderController) updateFailedTransfers(known *leadership, hasFailed bool) {
-	known.failedTransfers = known.failedTransfers.Update(c.loop.GetTime(), hasFailed, backoff.PenaltyLimits{MinDelay: time.Second, MaxDelay: time.Minute, ResetAge: 3 * time.Second})
+	known.failedTransfers = known.failedTransfers.Update(c.Loop.GetTime(), hasFailed, backoff.PenaltyLimits{MinDelay: time.Second, MaxDelay: time.Minute, ResetAge: 3 * time.Second})
 }
 
 func (c *leaderController) planTransfers(state *cluster.State) []placement.Transfer {
 	requestRates := map[domain.ShardID]float64{}
 	for _, route := range state.Routing {
-		requestRates[route.Shard] += c.groups.usage.profile.GetLoad(route.Span)[balancer.Requests]
+		requestRates[route.Shard] += c.Groups.Usage.Profile.GetLoad(route.Span)[balancer.Requests]
 	}
 	var groups []placement.Group
 	for _, shard := range state.Shards {
@@ -111,27 +112,27 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 		}
 	}
 	transfers := placement.PlanEvacuation(groups)
-	if len(transfers) > 0 || !state.Settings.IsBalancerEnabled || c.loop.GetTime()-c.balanceTime < 2*c.loop.Tuning.Balancer.MonitorInterval {
+	if len(transfers) > 0 || !state.Settings.IsBalancerEnabled || c.Loop.GetTime()-c.balanceTime < 2*c.Loop.Tuning.Balancer.MonitorInterval {
 		return transfers
 	}
 	// Two successive plans must contain a transfer, so a node that is restarting or stopping receives no leadership.
 	previous := c.balancePlan
 	c.balancePlan = placement.PlanTransfers(slices.DeleteFunc(groups, func(group placement.Group) bool { return group.Shard == domain.CatalogShard }))
-	c.balanceTime = c.loop.GetTime()
+	c.balanceTime = c.Loop.GetTime()
 	transfers = slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(c.balancePlan, transfer) })
 	for _, transfer := range transfers {
-		c.loop.Logger.Info("balancing the leaders", "shard", transfer.Shard, "leader", c.leaderships[transfer.Shard].group.Leader)
+		c.Loop.Logger.Info("balancing the leaders", "shard", transfer.Shard, "leader", c.leaderships[transfer.Shard].group.Leader)
 	}
 	return transfers
 }
 
 // describeGroup decides whether the leadership of shard must move, and where it may.
 func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Shard) placement.Group {
-	known, now := c.leaderships[shard.ID], c.loop.GetTime()
+	known, now := c.leaderships[shard.ID], c.Loop.GetTime()
 	successors, successorCost := c.listSuccessors(state, shard)
 	leaderCost := c.getCost(state, shard, known.group.Leader) &^ costUnproven
 	group := placement.Group{Shard: shard.ID, Leader: known.group.Leader, Successors: successors}
-	group.IsBusy = successorCost > 0 || isReconfiguring(shard) || state.FindActiveMove(shard.ID) != nil
+	group.IsBusy = successorCost > 0 || shard.IsReconfiguring() || state.FindActiveMove(shard.ID) != nil
 	switch {
 	case leaderCost <= successorCost:
 		known.optimalTime = now
@@ -144,9 +145,9 @@ func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Sha
 		if group.MustMove = true; known.origin == 0 && shard.ID != domain.CatalogShard {
 			known.origin = known.group.Leader
 		}
-	// Reports of an outage that affects all nodes arrive within maxReportAge of each other. A penalty shows a fault of this node.
-	case leaderCost&(costNoReport|costSlow) != 0 || c.getCandidate(known.group.Leader).penalty.IsActive || now-known.optimalTime > maxReportAge:
-		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
+	// Reports of an outage that affects all nodes arrive within MaxReportAge of each other. A penalty shows a fault of this node.
+	case leaderCost&(costNoReport|costSlow) != 0 || c.getCandidate(known.group.Leader).penalty.IsActive || now-known.optimalTime > monitor.MaxReportAge:
+		c.Loop.Logger.Warn("transferring a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
 		group.MustMove = true
 		c.recordLoss(known.group.Leader)
 	}
@@ -165,7 +166,7 @@ func (c *leaderController) listSuccessors(state *cluster.State, shard cluster.Sh
 		}
 		// A distant follower may be the only successor of a catalog leader that lacks the shards. Data shards replace a
 		// distant leader by themselves, and a transfer over links that are all slow would only stall them.
-		if shard.ID != domain.CatalogShard && c.loop.GetPath(node.ID).RoundTrip >= probeTimeout {
+		if shard.ID != domain.CatalogShard && c.Loop.GetPath(node.ID).RoundTrip >= monitor.ProbeTimeout {
 			continue
 		}
 		if cost := c.getCost(state, shard, node.ID); cost < minCost {

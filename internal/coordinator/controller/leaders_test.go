@@ -21,7 +21,7 @@ func TestLeaderThatTheGatewayCannotReachServesThroughARelay(t *testing.T) {
 		node.Loop.Tuning.Balancer.MonitorInterval = 150 * time.Millisecond
 	}
 	c.RunFor(10 * time.Second)
-	leader := c.getStatus().Shards[c.findOwner(podKey)-1].Leader
+	leader := c.GetStatus().Shards[c.findOwner(podKey)-1].Leader
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != gatewayID || to != leader }
 	require.Zero(t, c.countElections(func() {
 		maxDuration := time.Second
@@ -49,7 +49,7 @@ func TestRollingRestartsAreNotPenalized(t *testing.T) {
 			c.waitUntilHealthy()
 		}
 		c.RunFor(30 * time.Second)
-		for _, node := range c.getStatus().Nodes {
+		for _, node := range c.GetStatus().Nodes {
 			require.Zero(t, node.FailureCount, "node %d after a downtime of %v", node.ID, downtime)
 			if node.ID >= firstStorageID {
 				require.Len(t, c.listLedShards(node.ID), 2)
@@ -65,7 +65,7 @@ func TestNodeThatLosesOneLeadershipToAFaultLosesTheOthersWithoutDelay(t *testing
 	var victim domain.NodeID
 	var lateShard domain.ShardID
 	isLeader := map[domain.NodeID]bool{}
-	for _, shard := range c.getStatus().Shards {
+	for _, shard := range c.GetStatus().Shards {
 		if isLeader[shard.Leader] {
 			victim, lateShard = shard.Leader, shard.ID
 		}
@@ -94,6 +94,6 @@ func TestRecoveredNodeIsNoProblemWhileItsPenaltyLasts(t *testing.T) {
 	c.waitUntil("the status names the node", func() bool { return c.findProblem("has a slow") != nil })
 	slowNode = 0
 	c.RunFor(3 * time.Second)
-	require.Empty(t, c.getStatus().Problems)
+	require.Empty(t, c.GetStatus().Problems)
 	require.True(t, c.getState().IsSlowNode(firstStorageID))
 }

@@ -32,13 +32,13 @@ func TestStatusNamesACutLinkThatNoLeaderUses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, 3)
-			senders, receiver := selectLinks(c.getStatus())
+			senders, receiver := selectLinks(c.GetStatus())
 			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
 				return to != receiver || !slices.Contains(senders, from)
 			}
 			c.RunFor(5 * time.Second)
 			problem := c.findProblem(fmt.Sprintf("node %d does not answer nodes %v", receiver, senders))
-			require.NotNil(t, problem, "problems: %v", c.getStatus().Problems)
+			require.NotNil(t, problem, "problems: %v", c.GetStatus().Problems)
 			require.False(t, problem.IsAdvisory)
 			c.Filter = nil
 			c.waitUntilHealthy()

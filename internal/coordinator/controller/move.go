@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 // A move runs as up to three tasks, each derived from the move's record in the catalog:
@@ -58,15 +59,15 @@ const (
 
 	minCopyPollInterval = 2 * time.Millisecond
 	maxCopyPollInterval = 200 * time.Millisecond
-	retryInterval       = 100 * time.Millisecond
 )
 
 // moveController drives the moves that the catalog has recorded, and owns their progress.
 type moveController struct {
-	observer
-	outages      *moveOutageMonitor
-	moveSteps    taskSet[moveStepKey]
-	moveProgress map[domain.MoveID]int64
+	monitor.Observer
+	outages        *moveOutageMonitor
+	bytesPerSecond int64
+	moveSteps      eventloop.TaskSet[moveStepKey]
+	moveProgress   map[domain.MoveID]int64
 	// moveProgressTimes holds when each move last changed its phase or copied data.
 	moveProgressTimes map[domain.MoveID]time.Duration
 	// isFencing holds the undecided moves whose source this controller has asked to fence.
@@ -76,9 +77,9 @@ type moveController struct {
 	completedMoveCount, failedMoveCount uint64
 }
 
-func newMoveController(o observer, outages *moveOutageMonitor) *moveController {
+func newMoveController(o monitor.Observer, outages *moveOutageMonitor, bytesPerSecond int64) *moveController {
 	return &moveController{
-		observer: o, outages: outages,
+		Observer: o, outages: outages, bytesPerSecond: bytesPerSecond,
 		moveProgress: map[domain.MoveID]int64{}, moveProgressTimes: map[domain.MoveID]time.Duration{}, isFencing: map[domain.MoveID]bool{},
 	}
 }
@@ -86,7 +87,7 @@ func newMoveController(o observer, outages *moveOutageMonitor) *moveController {
 // synchronizeTasks runs one task for each step that the moves of state need.
 func (c *moveController) synchronizeTasks(state *cluster.State) {
 	maps.DeleteFunc(c.moveProgressTimes, func(id domain.MoveID, _ time.Duration) bool { return state.FindMove(id) == nil })
-	c.moveSteps.synchronize(c.loop, listMoveSteps(state), c.runMoveStep)
+	c.moveSteps.Synchronize(c.Loop, listMoveSteps(state), c.runMoveStep)
 }
 
 // moveStepKey identifies a task of a move. shard is zero while the move is copying.
@@ -113,7 +114,7 @@ func listMoveSteps(state *cluster.State) []moveStepKey {
 
 func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
 	move := *c.View.GetState().FindMove(key.move)
-	c.moveProgressTimes[move.ID] = c.loop.GetTime()
+	c.moveProgressTimes[move.ID] = c.Loop.GetTime()
 	if key.shard != 0 {
 		c.finishMove(task, move, key.shard)
 		return
@@ -121,15 +122,15 @@ func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
 	defer delete(c.isFencing, move.ID)
 	decision := catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
 	if failure := c.copySpan(task, move); failure != nil {
-		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
-		c.groups.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
+		c.Loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
+		c.Groups.ObserveShard(failure.shard).RecordMoveFailure(c.Loop.GetTime(), failure)
 		decision.Phase = cluster.MoveAborted
 		c.failedMoveCount++
 	}
-	c.commitCommand(task, decision)
+	c.CommitCommand(task, decision)
 }
 
-// moveFailure is the reason to abort a move, attributed to one of its shards.
+// MoveFailure is the reason to abort a move, attributed to one of its shards.
 type moveFailure struct {
 	shard  domain.ShardID
 	move   domain.MoveID
@@ -150,7 +151,7 @@ func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, s
 	timeout time.Duration) (*wire.MoveReply, *moveFailure) {
 	reply := c.Shards.CallLeader(task, &wire.MoveRequest{
 		Target: wire.Target{Shard: shard}, Step: step, Move: move.ID, Span: move.Span, Source: move.Source,
-		BytesPerSecond: c.MoveBytesPerSecond, Fence: fence, RoutingVersion: move.RoutingVersion,
+		BytesPerSecond: c.bytesPerSecond, Fence: fence, RoutingVersion: move.RoutingVersion,
 	}, timeout)
 	moveReply, ok := reply.(*wire.MoveReply)
 	switch {
@@ -165,15 +166,15 @@ func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, s
 // copySpan returns nil once the source is fenced and the destination durably holds all its data.
 func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
 	defer delete(c.moveProgress, move.ID)
-	for ; c.View.GetState().IsMoveBlockedByDeletion(&move); c.changed.Wait(task, reconcileInterval) {
+	for ; c.View.GetState().IsMoveBlockedByDeletion(&move); c.Changed.Wait(task, monitor.ReconcileInterval) {
 		for _, shard := range []domain.ShardID{move.Source, move.Destination} {
 			if c.outages.getOutage(shard) > unreachableTimeout {
 				return &moveFailure{shard, move.ID, "had no leader"}
 			}
 		}
-		c.moveProgressTimes[move.ID] = c.loop.GetTime()
+		c.moveProgressTimes[move.ID] = c.Loop.GetTime()
 	}
-	startTime := c.loop.GetTime()
+	startTime := c.Loop.GetTime()
 	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, c.outages.getRemainingTimeout(move.Source))
 	if failure != nil {
 		return failure
@@ -188,7 +189,7 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 	// A predecessor may have fenced the source. It did so only after the destination caught up.
 	var latency, receiveDuration time.Duration
 	if source.Fence == 0 {
-		receiveTime := c.loop.GetTime()
+		receiveTime := c.Loop.GetTime()
 		if _, failure = c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, c.outages.getRemainingTimeout(move.Destination)); failure != nil {
 			return failure
 		}
@@ -198,36 +199,36 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 			return failure
 		}
 	}
-	fenceTime := c.loop.GetTime()
+	fenceTime := c.Loop.GetTime()
 	c.isFencing[move.ID] = true
 	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout+latencyFactor*max(latency, prepareDuration)); failure != nil {
 		return failure
 	}
-	confirmTime := c.loop.GetTime()
+	confirmTime := c.Loop.GetTime()
 	if failure = c.confirmCopy(task, move, source.Fence, max(latencyFactor*max(latency, c.getStepDuration(fenceTime)), commitFactor*receiveDuration)); failure != nil {
 		return failure
 	}
-	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
+	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.Loop.GetTime()})
 	return nil
 }
 
 // getStepDuration returns the time since startTime, up to fenceTimeout, because the step may have waited for an election.
 func (c *moveController) getStepDuration(startTime time.Duration) time.Duration {
-	return min(c.loop.GetTime()-startTime, fenceTimeout)
+	return min(c.Loop.GetTime()-startTime, fenceTimeout)
 }
 
 // waitUntilCaughtUp returns the destination's lag plus the duration of one call to it. A fence ends the wait.
 func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
-	timeout, allowedLag, fenceCheckTime := stallTimeout+c.getChunkDelay(), minAllowedLag, c.loop.GetTime()
+	timeout, allowedLag, fenceCheckTime := stallTimeout+c.getChunkDelay(), minAllowedLag, c.Loop.GetTime()
 	// minLag is at least the round trip between the shards, which no wait can remove.
 	minLag := fenceTimeout
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
-		callTime := c.loop.GetTime()
+		callTime := c.Loop.GetTime()
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, c.outages.getRemainingTimeout(move.Destination))
 		if failure != nil {
 			return 0, failure
 		}
-		callDuration := c.loop.GetTime() - callTime
+		callDuration := c.Loop.GetTime() - callTime
 		c.recordProgress(move, destination)
 		if destination.Lag > 0 {
 			if destination.Lag <= allowedLag {
@@ -236,27 +237,27 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 			interval, minLag = lagPollInterval, min(minLag, destination.Lag)
 			allowedLag = min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, max(maxAllowedLag, minLag+minLag/slowPollDivisor)+latencyFactor*callDuration)
 		}
-		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
+		if c.Loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
 			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
 		if c.outages.getOutage(move.Source) > unreachableTimeout {
 			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
 		}
-		if c.groups.observeShard(move.Destination).usage.IsNearFull {
+		if c.Groups.ObserveShard(move.Destination).Usage.IsNearFull {
 			// The size was underestimated. Without a lower bound, the next attempt would fill the destination again.
-			source := c.groups.observeShard(move.Source)
-			source.oversizedCopy = balancer.CopySize{Span: move.Span, ByteCount: 1.5 * float64(destination.CopiedBytes)}
-			source.oversizedCopyEnd = c.loop.GetTime() + oversizedCopyLifetime
+			source := c.Groups.ObserveShard(move.Source)
+			source.OversizedCopy = balancer.CopySize{Span: move.Span, ByteCount: 1.5 * float64(destination.CopiedBytes)}
+			source.OversizedCopyEnd = c.Loop.GetTime() + oversizedCopyLifetime
 			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
-		if c.loop.GetTime()-fenceCheckTime >= fenceCheckInterval {
-			checkTime := c.loop.GetTime()
-			if source, _ := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, probeTimeout); source != nil && source.Fence != 0 {
+		if c.Loop.GetTime()-fenceCheckTime >= fenceCheckInterval {
+			checkTime := c.Loop.GetTime()
+			if source, _ := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, monitor.ProbeTimeout); source != nil && source.Fence != 0 {
 				return callDuration, nil
 			} else if source != nil && destination.Lag > 0 {
-				allowedLag += (c.loop.GetTime() - checkTime) / slowPollDivisor
+				allowedLag += (c.Loop.GetTime() - checkTime) / slowPollDivisor
 			}
-			fenceCheckTime = c.loop.GetTime()
+			fenceCheckTime = c.Loop.GetTime()
 		}
 		task.Sleep(interval)
 	}
@@ -267,24 +268,24 @@ func (c *moveController) recordProgress(move cluster.Move, destination *wire.Mov
 	previous := c.moveProgress[move.ID]
 	c.moveProgress[move.ID] = destination.CopiedBytes
 	if destination.CopiedBytes > previous {
-		c.moveProgressTimes[move.ID] = c.loop.GetTime()
+		c.moveProgressTimes[move.ID] = c.Loop.GetTime()
 	}
 	return destination.CopiedBytes > previous
 }
 
 // getChunkDelay returns the longest time for which the throttle suspends a copy.
 func (c *moveController) getChunkDelay() time.Duration {
-	return maxChunkBytes * time.Second / time.Duration(c.MoveBytesPerSecond)
+	return maxChunkBytes * time.Second / time.Duration(c.bytesPerSecond)
 }
 
 // confirmCopy waits until the destination holds everything through fence, while it makes progress.
 func (c *moveController) confirmCopy(task *eventloop.Task, move cluster.Move, fence domain.Revision, extraTimeout time.Duration) *moveFailure {
-	for deadline := c.loop.GetTime() + maxConfirmDuration + extraTimeout; ; {
+	for deadline := c.Loop.GetTime() + maxConfirmDuration + extraTimeout; ; {
 		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, extraTimeout))
-		if failure == nil || c.loop.GetTime() >= deadline {
+		if failure == nil || c.Loop.GetTime() >= deadline {
 			return failure
 		}
-		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(retryInterval, extraTimeout)); destination == nil || !c.recordProgress(move, destination) {
+		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(monitor.RetryInterval, extraTimeout)); destination == nil || !c.recordProgress(move, destination) {
 			return failure
 		}
 	}
@@ -298,19 +299,19 @@ func (c *moveController) finishMove(task *eventloop.Task, move cluster.Move, sha
 	} else if move.Phase == cluster.MoveCommitted {
 		// Deleting the copy would compete with the activation that writers are waiting for.
 		step = wire.StepRelease
-		for deadline := c.loop.GetTime() + releaseDelay; !c.View.GetState().FindMove(move.ID).IsDestinationFinished; {
-			if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
+		for deadline := c.Loop.GetTime() + releaseDelay; !c.View.GetState().FindMove(move.ID).IsDestinationFinished; {
+			if !c.Changed.Wait(task, deadline-c.Loop.GetTime()) {
 				break
 			}
 		}
 	}
-	startTime := c.loop.GetTime()
-	task.WaitUntil(retryInterval, func() bool {
+	startTime := c.Loop.GetTime()
+	task.WaitUntil(monitor.RetryInterval, func() bool {
 		_, failure := c.callMoveStep(task, move, shard, step, 0, unreachableTimeout)
 		return failure == nil
 	})
 	if step == wire.StepActivate {
 		c.logActivation(move, startTime)
 	}
-	c.commitCommand(task, catalogstate.FinishMove{Move: move.ID, Shard: shard})
+	c.CommitCommand(task, catalogstate.FinishMove{Move: move.ID, Shard: shard})
 }

@@ -29,11 +29,11 @@ type recentMove struct {
 
 // listRecentMoves forgets old moves and returns the others.
 func (c *moveController) listRecentMoves() (moves, settlingMoves []balancer.Move) {
-	now := c.loop.GetTime()
+	now := c.Loop.GetTime()
 	c.recentMoves = slices.DeleteFunc(c.recentMoves, func(move recentMove) bool { return now-move.fenceTime > recentMoveLifetime })
 	for _, move := range c.recentMoves {
 		moves = append(moves, convertMove(move.Move))
-		if now-move.fenceTime < settlingRoundCount*c.loop.Tuning.Balancer.MonitorInterval {
+		if now-move.fenceTime < settlingRoundCount*c.Loop.Tuning.Balancer.MonitorInterval {
 			settlingMoves = append(settlingMoves, convertMove(move.Move))
 		}
 	}
@@ -47,19 +47,19 @@ func convertMove(move cluster.Move) balancer.Move {
 // logActivation reports a move. Its pause, from the fence request to the activation's reply, is an
 // upper bound on how long the shards refused writes to the span.
 func (c *moveController) logActivation(move cluster.Move, activateTime time.Duration) {
-	logger := c.loop.Logger.With("move", move.ID, "span", move.Span.String(), "source", move.Source, "destination", move.Destination, "reason", move.Reason)
+	logger := c.Loop.Logger.With("move", move.ID, "span", move.Span.String(), "source", move.Source, "destination", move.Destination, "reason", move.Reason)
 	for _, recent := range c.recentMoves {
 		if recent.ID == move.ID {
 			logger = logger.With("copied_bytes", recent.copiedBytes, "copy", recent.fenceTime-recent.prepareTime,
-				"pause", c.loop.GetTime()-recent.fenceTime, "fence", recent.confirmTime-recent.fenceTime, "confirm", recent.commitTime-recent.confirmTime,
-				"commit", activateTime-recent.commitTime, "activate", c.loop.GetTime()-activateTime)
+				"pause", c.Loop.GetTime()-recent.fenceTime, "fence", recent.confirmTime-recent.fenceTime, "confirm", recent.commitTime-recent.confirmTime,
+				"commit", activateTime-recent.commitTime, "activate", c.Loop.GetTime()-activateTime)
 		}
 	}
 	c.completedMoveCount++
 	logger.Info("moved a span")
 }
 
-func (c *moveController) describeMove(move cluster.Move) admin.Move {
+func (c *moveController) DescribeMove(move cluster.Move) admin.Move {
 	phase := string(move.Phase)
 	if move.Phase == cluster.MoveCopying && c.isFencing[move.ID] {
 		phase = admin.PhaseFencing
@@ -70,13 +70,13 @@ func (c *moveController) describeMove(move cluster.Move) admin.Move {
 	}
 }
 
-// getStallDuration returns the time since the move's last progress, and whether that is a problem.
-func (c *moveController) getStallDuration(id domain.MoveID) (duration time.Duration, isStalled bool) {
+// GetStallDuration returns the time since the move's last progress, and whether that is a problem.
+func (c *moveController) GetStallDuration(id domain.MoveID) (duration time.Duration, isStalled bool) {
 	progressTime, hasStarted := c.moveProgressTimes[id]
-	duration = c.loop.GetTime() - progressTime
+	duration = c.Loop.GetTime() - progressTime
 	return duration, hasStarted && duration > stalledMoveAge+c.getChunkDelay()
 }
 
-func (c *moveController) getMoveCounts() (completedCount, failedCount uint64) {
+func (c *moveController) GetMoveCounts() (completedCount, failedCount uint64) {
 	return c.completedMoveCount, c.failedMoveCount
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 const outageProbeInterval = time.Second
@@ -15,8 +16,8 @@ const outageProbeInterval = time.Second
 // next, so that a change of the leader does not restart unreachableTimeout.
 type moveOutageMonitor struct {
 	loop   *eventloop.Loop
-	shards ShardClient
-	probes taskSet[domain.ShardID]
+	shards monitor.ShardClient
+	probes eventloop.TaskSet[domain.ShardID]
 	// outageStarts holds the start of the first probe that each shard has not answered.
 	outageStarts map[domain.ShardID]time.Duration
 }
@@ -28,7 +29,7 @@ func (m *moveOutageMonitor) synchronizeTasks(state *cluster.State) {
 			shards = append(shards, move.Source, move.Destination)
 		}
 	}
-	m.probes.synchronize(m.loop, shards, m.probeShard)
+	m.probes.Synchronize(m.loop, shards, m.probeShard)
 }
 
 func (m *moveOutageMonitor) probeShard(task *eventloop.Task, shard domain.ShardID) {
@@ -53,5 +54,5 @@ func (m *moveOutageMonitor) getOutage(shard domain.ShardID) time.Duration {
 
 // getRemainingTimeout returns how much longer a move waits for a leader of shard.
 func (m *moveOutageMonitor) getRemainingTimeout(shard domain.ShardID) time.Duration {
-	return max(unreachableTimeout-m.getOutage(shard), retryInterval)
+	return max(unreachableTimeout-m.getOutage(shard), monitor.RetryInterval)
 }

@@ -53,7 +53,7 @@ func TestSuccessorResumesAMoveAtEveryStep(t *testing.T) {
 
 func TestFencedSourceDoesNotWaitForADeadDestination(t *testing.T) {
 	c := startCluster(t, 2, 6)
-	destinationNodes := c.getStatus().Shards[1].Replicas
+	destinationNodes := c.GetStatus().Shards[1].Replicas
 	var goal admin.Goal
 	c.runUntilStep(wire.StepConfirm, func() { goal = c.submitCommand(admin.MethodMove, movePods) })
 	fenceTime := c.GetTime()
@@ -86,13 +86,13 @@ func TestLaterCommandsAbortACopy(t *testing.T) {
 			c := startThrottledCluster(t)
 			goal := c.submitCommand(admin.MethodMove, movePods)
 			c.waitUntil("the copy has begun", func() bool {
-				return slices.ContainsFunc(c.getStatus().Moves, func(move admin.Move) bool { return move.CopiedBytes > 0 })
+				return slices.ContainsFunc(c.GetStatus().Moves, func(move admin.Move) bool { return move.CopiedBytes > 0 })
 			})
 
 			require.NoError(t, c.callAdmin(testCase.method, testCase.request, nil))
 			require.ErrorContains(t, c.callAdmin(admin.MethodProgress, goal, nil), "cancelled, or replaced")
 			c.RunFor(time.Second)
-			require.False(t, slices.ContainsFunc(c.getStatus().Moves, func(move admin.Move) bool { return move.Destination == 2 }))
+			require.False(t, slices.ContainsFunc(c.GetStatus().Moves, func(move admin.Move) bool { return move.Destination == 2 }))
 			c.RunFor(15 * time.Second)
 			require.EqualValues(t, 1, c.findOwner(podKey))
 			c.requireKey(podKey + "9")
@@ -102,13 +102,13 @@ func TestLaterCommandsAbortACopy(t *testing.T) {
 
 func TestClearedSplitOfAnEmptyTypeIsMerged(t *testing.T) {
 	c := startCluster(t, 3, 3)
-	spans := c.getStatus().Spans
+	spans := c.GetStatus().Spans
 	c.waitForGoal(c.submitCommand(admin.MethodSplit, admin.SplitRequest{Target: movePods.Target, Parts: 3}))
 	require.NoError(t, c.callAdmin(admin.MethodClearRules, admin.ClearRulesRequest{}, nil))
-	require.Len(t, c.getStatus().Spans, len(spans)+3)
+	require.Len(t, c.GetStatus().Spans, len(spans)+3)
 	c.RunFor(5 * time.Minute)
 	c.waitUntil("one shard owns the type", func() bool {
-		status := c.getStatus()
+		status := c.GetStatus()
 		return !slices.ContainsFunc(status.Types, func(resourceType admin.Type) bool { return len(resourceType.Shards) > 1 })
 	})
 }
@@ -117,10 +117,10 @@ func TestRepeatedShardAdditionCreatesOneShard(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	request := admin.AddShardRequest{Token: 7}
 	goal := c.submitCommand(admin.MethodAddShard, request)
-	c.stopNode(c.getStatus().Catalog.Leader)
+	c.stopNode(c.GetStatus().Catalog.Leader)
 	require.Equal(t, goal, c.submitCommand(admin.MethodAddShard, request))
 	c.waitForGoal(goal)
-	require.Len(t, c.getStatus().Shards, 2)
+	require.Len(t, c.GetStatus().Shards, 2)
 }
 
 func TestOperatorMovePreemptsTheBalancer(t *testing.T) {
@@ -150,13 +150,13 @@ func startThrottledCluster(t *testing.T) *testCluster {
 func TestStalledCopyIsAbortedAndRetried(t *testing.T) {
 	c := startCluster(t, 2, 6)
 	c.putKey(podKey, 10)
-	shards := c.getStatus().Shards
+	shards := c.GetStatus().Shards
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
 		return !slices.Contains(shards[1].Replicas, from) || !slices.Contains(shards[0].Replicas, to)
 	}
 	goal := c.submitCommand(admin.MethodMove, movePods)
 	c.waitUntil("the abort is reported", func() bool {
-		return slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, "copied nothing") })
+		return slices.ContainsFunc(c.GetStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, "copied nothing") })
 	})
 	c.Filter = nil
 	c.waitForGoal(goal)

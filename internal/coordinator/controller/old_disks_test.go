@@ -23,7 +23,7 @@ func (c *testCluster) copyDiskDuringRestart(id domain.NodeID) vfs.FS {
 func TestWipedCoordinatorDoesNotConfirmAnOldDisk(t *testing.T) {
 	const staleCoordinator, wipedCoordinator, intactCoordinator = 2, 3, 4
 	c := startCluster(t, 1, 5)
-	replicas := c.getStatus().Shards[0].Replicas
+	replicas := c.GetStatus().Shards[0].Replicas
 	intact, victim, stale := replicas[0], replicas[1], replicas[2]
 	c.stopNode(staleCoordinator)
 	c.stopNode(stale)
@@ -62,7 +62,7 @@ func TestRolledBackMajorityIsReportedAndKeepsItsFiles(t *testing.T) {
 	}
 	c.RunFor(time.Minute)
 
-	status := c.getStatus()
+	status := c.GetStatus()
 	require.Contains(t, fmt.Sprint(status.Problems), "shard 1 has no leader, because nodes [5 6] have lost the disks")
 	for _, id := range victims {
 		require.Contains(t, fmt.Sprint(status.Nodes[id-1].Alarms), "witnessed")

@@ -19,7 +19,7 @@ func TestPauseOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
 	c.RunFor(7*time.Second + 600*time.Millisecond)
 	c.Filter = nil
 	c.RunFor(3 * time.Second)
-	for _, node := range c.getStatus().Nodes[firstStorageID-1:] {
+	for _, node := range c.GetStatus().Nodes[firstStorageID-1:] {
 		require.Zero(t, node.FailureCount, "node %d", node.ID)
 	}
 }
@@ -33,7 +33,7 @@ func TestEarlierFailuresHideNoLaterOne(t *testing.T) {
 	}
 	c.Filter = nil
 	c.RunFor(10 * time.Second)
-	for _, node := range c.getStatus().Nodes {
+	for _, node := range c.GetStatus().Nodes {
 		if node.ID == firstStorageID+2 {
 			require.Positive(t, node.FailureCount)
 		}
@@ -48,7 +48,7 @@ func TestPartitionOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
 	c.RunFor(7 * time.Second)
 	c.Filter = nil
 	c.RunFor(10 * time.Second)
-	for _, node := range c.getStatus().Nodes {
+	for _, node := range c.GetStatus().Nodes {
 		require.Zero(t, node.FailureCount, "node %d", node.ID)
 	}
 }

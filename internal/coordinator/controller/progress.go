@@ -10,6 +10,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 var errGoalAbandoned = errors.New("the command was cancelled, or replaced by a later one")
@@ -28,8 +30,8 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 		} else if err != nil {
 			return admin.Progress{}, errGoalAbandoned
 		}
-		c.groups.probeGroups(task, []cluster.Shard{*shard})
-		return admin.Progress{IsDone: c.groups.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
+		c.Groups.ProbeGroups(task, []cluster.Shard{*shard})
+		return admin.Progress{IsDone: c.Groups.ObserveShard(shard.ID).HasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
 	case goal.GatewayCatalogVersion != 0:
 		return c.getGatewayProgress(state, goal.GatewayCatalogVersion), nil
 	case goal.Index != nil:
@@ -46,7 +48,7 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 }
 
 func (c *adminController) getRuleProgress(state *cluster.State, expectedRules []admin.Rule) (admin.Progress, error) {
-	rules := describeRules(state)
+	rules := clusterstatus.DescribeRules(state)
 	var involved []domain.ShardID
 	unmetCount := 0
 	for _, expected := range expectedRules {
@@ -64,11 +66,11 @@ func (c *adminController) getRuleProgress(state *cluster.State, expectedRules []
 	progress := admin.Progress{Remaining: fmt.Sprintf("%d of %d parts placed", len(expectedRules)-unmetCount, len(expectedRules))}
 	for _, move := range state.Moves {
 		// Cleanup on a shard that is down does not delay the command.
-		isPending := move.Phase != cluster.MoveAborted && (!move.IsDestinationFinished || c.groups.observeShard(move.Source).hasLeader())
+		isPending := move.Phase != cluster.MoveAborted && (!move.IsDestinationFinished || c.Groups.ObserveShard(move.Source).HasLeader())
 		if isPending && slices.ContainsFunc(expectedRules, func(rule admin.Rule) bool {
 			return rule.Overlaps(move.Span) || (rule.Kind == admin.RuleReserve && slices.Contains(rule.Shards, move.Source))
 		}) {
-			progress.Moves, involved = append(progress.Moves, c.moves.describeMove(move)), append(involved, move.Source, move.Destination)
+			progress.Moves, involved = append(progress.Moves, c.moves.DescribeMove(move)), append(involved, move.Source, move.Destination)
 		}
 	}
 	progress.IsDone, progress.Obstacles = unmetCount == 0 && len(progress.Moves) == 0, c.listMoveObstacles(state, involved)
@@ -88,7 +90,7 @@ func (c *adminController) getRemovalProgress(state *cluster.State, id domain.Sha
 	}
 	progress := admin.Progress{Remaining: fmt.Sprintf("%d spans left", countRoutes(state, id)), Obstacles: c.listMoveObstacles(state, []domain.ShardID{id})}
 	if move := state.FindActiveMove(id); move != nil {
-		progress.Moves = append(progress.Moves, c.moves.describeMove(*move))
+		progress.Moves = append(progress.Moves, c.moves.DescribeMove(*move))
 	}
 	return progress, nil
 }
@@ -101,10 +103,10 @@ func (c *adminController) getDrainProgress(state *cluster.State, id domain.NodeI
 	replicaCount := 0
 	visitHostedReplicas(state, id, func(shard cluster.Shard, replica cluster.Replica) {
 		replicaCount++
-		if c.groups.observeShard(shard.ID).isUnreachable {
-			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no leader")
+		if c.Groups.ObserveShard(shard.ID).IsUnreachable {
+			progress.Obstacles = append(progress.Obstacles, monitor.NameGroup(shard.ID)+" has no leader")
 		} else if obstacle := c.replicas.describeDrainObstacle(state, shard, replica.ID); !replica.IsLeaving && obstacle != "" {
-			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" "+obstacle)
+			progress.Obstacles = append(progress.Obstacles, monitor.NameGroup(shard.ID)+" "+obstacle)
 		}
 	})
 	isSequencerMember := slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return member.Node == id })
@@ -119,15 +121,15 @@ func (c *adminController) listMoveObstacles(state *cluster.State, shards []domai
 	}
 	slices.Sort(shards)
 	for _, id := range slices.Compact(shards) {
-		switch observation := c.groups.observeShard(id); {
-		case observation.isUnreachable:
+		switch observation := c.Groups.ObserveShard(id); {
+		case observation.IsUnreachable:
 			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader", id))
-		case observation.usage.IsNearFull:
+		case observation.Usage.IsNearFull:
 			obstacles = append(obstacles, fmt.Sprintf("shard %d is nearly full and receives no keys", id))
-		case observation.lacksMoveSpace:
-			obstacles = append(obstacles, describeMoveShortage(id))
-		case observation.isBackingOff(c.loop.GetTime()):
-			obstacles = append(obstacles, observation.moveFailure.Error()+"; retrying")
+		case observation.LacksMoveSpace:
+			obstacles = append(obstacles, clusterstatus.DescribeMoveShortage(id))
+		case observation.IsBackingOff(c.Loop.GetTime()):
+			obstacles = append(obstacles, observation.MoveFailure.Error()+"; retrying")
 		}
 	}
 	return obstacles

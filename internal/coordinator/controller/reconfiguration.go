@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 // mergeGracePeriod is how long waitForMerges waits for all live witnesses. It affects only availability.
@@ -30,7 +31,7 @@ func listReconfigurations(state *cluster.State) []reconfigurationKey {
 	var keys []reconfigurationKey
 	for _, shard := range state.Shards {
 		// The catalog can grow, which no leaving replica shows.
-		if isReconfiguring(shard) || shard.ID == domain.CatalogShard {
+		if shard.IsReconfiguring() || shard.ID == domain.CatalogShard {
 			voters, hasWitnesses := shard.ListVoters(), shard.ID == domain.CatalogShard && state.GetFormatVersion() >= codec.Version5
 			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(voters), len(voters), len(shard.Replicas), hasWitnesses})
 		}
@@ -40,13 +41,13 @@ func listReconfigurations(state *cluster.State) []reconfigurationKey {
 
 // synchronizeTasks runs one task for each group that state reconfigures.
 func (c *replicaController) synchronizeTasks(state *cluster.State) {
-	c.reconfigurations.synchronize(c.loop, listReconfigurations(state), c.reconfigureGroup)
+	c.reconfigurations.Synchronize(c.Loop, listReconfigurations(state), c.reconfigureGroup)
 }
 
 // reconfigureGroup repeats the request until the group has exactly the catalog's voters, and then
 // drops the leaving replicas.
 func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigurationKey) {
-	for ; ; task.Sleep(retryInterval) {
+	for ; ; task.Sleep(monitor.RetryInterval) {
 		state := c.View.GetState()
 		shard := state.FindShard(key.shard)
 		request := &wire.ReconfigureRequest{Target: wire.Target{Shard: shard.ID}, Version: state.Version, Voters: shard.ListVoters()}
@@ -57,7 +58,7 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		if key.hasWitnesses && !c.updateWitnesses(task, state, reply.Replicas) || !reply.IsComplete {
 			continue
 		}
-		if !isReconfiguring(*shard) {
+		if !shard.IsReconfiguring() {
 			return
 		}
 		if key.hasWitnesses && !c.waitForMerges(task, c.View.GetState()) {
@@ -65,7 +66,7 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		}
 		for _, replica := range shard.Replicas {
 			if replica.IsLeaving {
-				c.tryCommand(task, catalogstate.DropReplica{Shard: shard.ID, Replica: replica.ID})
+				c.TryCommand(task, catalogstate.DropReplica{Shard: shard.ID, Replica: replica.ID})
 			}
 		}
 	}
@@ -79,9 +80,9 @@ func (c *replicaController) waitForMerges(task *eventloop.Task, state *cluster.S
 		contact := c.Catalog.GetContact(node)
 		return contact.Report.LacksMarks || contact.CatalogVersion < state.Version
 	}
-	for deadline := c.loop.GetTime() + mergeGracePeriod; ; task.Sleep(retryInterval) {
-		isAnyMerging := slices.ContainsFunc(witnesses, func(node domain.NodeID) bool { return c.nodes.isLive(node) && needsMerge(node) })
-		if !isAnyMerging || c.loop.GetTime() >= deadline {
+	for deadline := c.Loop.GetTime() + mergeGracePeriod; ; task.Sleep(monitor.RetryInterval) {
+		isAnyMerging := slices.ContainsFunc(witnesses, func(node domain.NodeID) bool { return c.Nodes.IsLive(node) && needsMerge(node) })
+		if !isAnyMerging || c.Loop.GetTime() >= deadline {
 			return len(slices.DeleteFunc(slices.Clone(witnesses), needsMerge)) > len(witnesses)/2
 		}
 	}
@@ -108,7 +109,7 @@ func (c *replicaController) updateWitnesses(task *eventloop.Task, state *cluster
 		case isTarget:
 			added = append(added, replica.ID)
 		case !slices.Contains(currentNodes, node) || containsNode(target, node) || containsNode(removed, node):
-		case c.nodes.isLive(node):
+		case c.Nodes.IsLive(node):
 			removed = append(removed, replica.ID)
 		default:
 			removed = slices.Insert(removed, 0, replica.ID)
@@ -119,7 +120,7 @@ func (c *replicaController) updateWitnesses(task *eventloop.Task, state *cluster
 	}
 	next = slices.Concat(next, added[:min(len(added), 1)], removed[min(len(removed), 1):])
 	isOutdated := func(replica cluster.Replica) bool { return replica.IsWitness != slices.Contains(next, replica.ID) }
-	isStored := !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalogstate.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
+	isStored := !slices.ContainsFunc(group.Replicas, isOutdated) || c.TryCommand(task, catalogstate.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
 	return isStored && len(added) <= 1 && len(removed) <= 1
 }
 

@@ -50,7 +50,7 @@ func runHotPodCluster(t *testing.T, storageNodeCount int) *testCluster {
 
 func TestSaturatedNodesAreRelievedByOneMove(t *testing.T) {
 	c := runHotPodCluster(t, 6)
-	status := c.getStatus()
+	status := c.GetStatus()
 	for _, node := range status.Nodes[firstStorageID-1:] {
 		require.InDelta(t, 0.5, node.Utilization["cpu"], 0.11, "node %d", node.ID)
 	}
@@ -61,6 +61,6 @@ func TestSaturatedNodesAreRelievedByOneMove(t *testing.T) {
 
 func TestSaturatedNodesThatHoldEveryShardMoveNothing(t *testing.T) {
 	c := runHotPodCluster(t, 3)
-	require.Equal(t, 1.0, c.getStatus().Nodes[firstStorageID-1].Utilization["cpu"])
+	require.Equal(t, 1.0, c.GetStatus().Nodes[firstStorageID-1].Utilization["cpu"])
 	require.Zero(t, c.nodes[gatewayID].View.GetState().LastMoveID)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -24,25 +25,25 @@ const (
 
 // replicaController decides which nodes host each group, and reconfigures the groups accordingly.
 type replicaController struct {
-	observer
-	reconfigurations taskSet[reconfigurationKey]
+	monitor.Observer
+	reconfigurations eventloop.TaskSet[reconfigurationKey]
 	repairs          repairMonitor
 }
 
 // repairReplicas records in the catalog which replicas to replace. reconfigureGroup does the rest.
 func (c *replicaController) repairReplicas(task *eventloop.Task) {
-	c.reconcileForever(task, minRepairInterval, func(task *eventloop.Task) {
+	c.ReconcileForever(task, minRepairInterval, func(task *eventloop.Task) {
 		for {
 			command, isNeeded := c.planReplacement(c.View.GetState())
 			if isNeeded && command.Node == 0 {
 				// A removal needs a current observation of the other replicas.
-				c.groups.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
+				c.Groups.ProbeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
 				command, isNeeded = c.planReplacement(c.View.GetState())
 			}
 			if !isNeeded {
 				return
 			}
-			c.loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
+			c.Loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 			if !c.tryReplacement(task, catalogstate.PlannedReplacement{ReplaceReplica: command}) {
 				return
 			}
@@ -53,11 +54,7 @@ func (c *replicaController) repairReplicas(task *eventloop.Task) {
 // tryReplacement executes a command that was planned from the current view.
 func (c *replicaController) tryReplacement(task *eventloop.Task, command catalogstate.PlannedReplacement) bool {
 	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
-	return c.tryCommand(task, command)
-}
-
-func isReconfiguring(shard cluster.Shard) bool {
-	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
+	return c.TryCommand(task, command)
 }
 
 // departure is a replica that must leave its node.
@@ -75,10 +72,10 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.
 	c.repairs.recordProgress(state)
 	for _, shard := range state.Shards {
 		// Without a quorum a group cannot change, and its replicas may yet return.
-		hasLeader := c.groups.observeShard(shard.ID).hasLeader()
-		if hasLeader && isReconfiguring(shard) {
+		hasLeader := c.Groups.ObserveShard(shard.ID).HasLeader()
+		if hasLeader && shard.IsReconfiguring() {
 			if !c.repairs.isStalled(shard.ID) {
-				if repairCount++; slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return c.nodes.isDead(replica.ID.GetNode()) }) {
+				if repairCount++; slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return c.Nodes.IsDead(replica.ID.GetNode()) }) {
 					deadNodeRepairCount++
 				}
 			}
@@ -92,15 +89,15 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.
 		for _, replica := range shard.Replicas {
 			switch node := state.FindNode(replica.ID.GetNode()); {
 			case replica.IsLeaving:
-			case !c.nodes.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
+			case !c.Nodes.IsDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(monitor.GetHostRole(shard.ID)):
 				return catalogstate.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
 			case !hasLeader:
-			case c.nodes.isDead(node.ID):
+			case c.Nodes.IsDead(node.ID):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDeadNode})
-			case isReconfiguring(shard):
-			case node.IsDraining || !node.HasRole(getHostRole(shard.ID)):
+			case shard.IsReconfiguring():
+			case node.IsDraining || !node.HasRole(monitor.GetHostRole(shard.ID)):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDrain})
-			case state.Settings.IsBalancerEnabled && c.nodes.getFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
+			case state.Settings.IsBalancerEnabled && c.Nodes.GetFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
 				departures = append(departures, departure{shard, replica.ID, placement.CauseCrashLoop})
 			}
 		}
@@ -108,7 +105,7 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.
 	slices.SortStableFunc(departures, func(a, b departure) int { return cmp.Compare(a.cause, b.cause) })
 	for _, d := range departures {
 		// A group whose new replica has died already counts as a repair.
-		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) || (d.cause == placement.CauseDeadNode && deadNodeRepairCount < getRepairLimit(state)) {
+		if repairCount < getRepairLimit(state) || d.shard.IsReconfiguring() || (d.cause == placement.CauseDeadNode && deadNodeRepairCount < getRepairLimit(state)) {
 			if node := c.selectSpareNode(state, d); node != 0 || c.isRemovalSafe(state, d) {
 				return catalogstate.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
 			}
@@ -121,11 +118,11 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.
 func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalogstate.ReplaceReplica, bool) {
 	command := catalogstate.ReplaceReplica{Shard: shard.ID}
 	for _, replica := range shard.Replicas {
-		node, isVoter := state.FindNode(replica.ID.GetNode()), c.groups.observeShard(shard.ID).findReplica(replica.ID).IsVoter
-		if !replica.IsLeaving && !isVoter && (c.nodes.isDown(node.ID) || replica.ID == c.repairs.findStalledReplica(shard)) {
+		node, isVoter := state.FindNode(replica.ID.GetNode()), c.Groups.ObserveShard(shard.ID).FindReplica(replica.ID).IsVoter
+		if !replica.IsLeaving && !isVoter && (c.Nodes.IsDown(node.ID) || replica.ID == c.repairs.findStalledReplica(shard)) {
 			command.Old = replica.ID
 		}
-		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.nodes.canHost(*node, getHostRole(shard.ID)) && !c.nodes.getFailures(*node).Penalty.IsActive {
+		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.Nodes.CanHost(*node, monitor.GetHostRole(shard.ID)) && !c.Nodes.GetFailures(*node).Penalty.IsActive {
 			command.Node = node.ID
 		}
 	}
@@ -137,7 +134,7 @@ func (c *replicaController) planReversal(state *cluster.State, shard cluster.Sha
 func (c *replicaController) planRedirection(state *cluster.State, shard cluster.Shard) catalogstate.ReplaceReplica {
 	command := catalogstate.ReplaceReplica{Shard: shard.ID, Old: c.repairs.findStalledReplica(shard)}
 	if command.Old != 0 {
-		spares := slices.DeleteFunc(c.listSparesWithSpace(state, shard), c.repairs.hasStalledRecently)
+		spares := slices.DeleteFunc(c.ListSparesWithSpace(state, shard), c.repairs.hasStalledRecently)
 		command.Node = c.selectSuccessorNode(state, departure{shard, command.Old, placement.CauseDrain}, spares)
 	}
 	return command
@@ -147,16 +144,16 @@ func (c *replicaController) planRedirection(state *cluster.State, shard cluster.
 // an even number of voters that tolerates no more failures than the odd number below it.
 func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) bool {
 	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
-	if !canShrink(d.shard) || isReconfiguring(d.shard) {
+	if !canShrink(d.shard) || d.shard.IsReconfiguring() {
 		return false
 	}
 	if !node.IsDraining {
 		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0 && len(voters) != cluster.ZonedCoordinatorCount
 	}
-	return c.nodes.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
-		status := c.groups.observeShard(d.shard.ID).findReplica(voter)
+	return c.Nodes.IsDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
+		status := c.Groups.ObserveShard(d.shard.ID).FindReplica(voter)
 		return voter != d.replica && (!status.IsVoter || !status.IsCaughtUp ||
-			c.nodes.getFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.nodes.getFailures(*node).Penalty.GetLevel(), 1))
+			c.Nodes.GetFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.Nodes.GetFailures(*node).Penalty.GetLevel(), 1))
 	})
 }
 
@@ -169,22 +166,15 @@ func canShrink(shard cluster.Shard) bool {
 	return shard.ID == domain.CatalogShard && len(shard.ListVoters()) > cluster.MinRedundantCount
 }
 
-func getHostRole(shard domain.ShardID) cluster.Role {
-	if shard == domain.CatalogShard {
-		return cluster.RoleCoordinator
-	}
-	return cluster.RoleStorage
-}
-
 // selectSpareNode returns the node for the replica's successor, or zero if there is none.
 func (c *replicaController) selectSpareNode(state *cluster.State, d departure) domain.NodeID {
-	spares := c.listSparesWithSpace(state, d.shard)
+	spares := c.ListSparesWithSpace(state, d.shard)
 	preferred := slices.DeleteFunc(slices.Clone(spares), c.repairs.hasStalledRecently)
 	return cmp.Or(c.selectSuccessorNode(state, d, preferred), c.selectSuccessorNode(state, d, spares))
 }
 
 func (c *replicaController) selectSuccessorNode(state *cluster.State, d departure, spares []placement.Node) domain.NodeID {
-	source := c.nodes.describeHost(*state.FindNode(d.replica.GetNode()), nil)
-	members := slices.DeleteFunc(c.nodes.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
+	source := c.Nodes.DescribeHost(*state.FindNode(d.replica.GetNode()), nil)
+	members := slices.DeleteFunc(c.Nodes.ListMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
 	return placement.SelectReplacement(spares, members, source, d.cause).ID
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // repairMonitor finds the reconfigurations that make no progress.
 type repairMonitor struct {
-	observer
+	monitor.Observer
 	progressByShard map[domain.ShardID]*repairProgress
 	// backoffEnds holds the nodes to which a copy has stalled recently.
 	backoffEnds map[domain.NodeID]time.Duration
@@ -37,20 +38,20 @@ type repairProgress struct {
 }
 
 func (m *repairMonitor) recordProgress(state *cluster.State) {
-	now, previous := m.loop.GetTime(), m.progressByShard
+	now, previous := m.Loop.GetTime(), m.progressByShard
 	m.progressByShard = map[domain.ShardID]*repairProgress{}
 	maps.DeleteFunc(m.backoffEnds, func(_ domain.NodeID, end time.Duration) bool { return now >= end })
 	for _, shard := range state.Shards {
-		observation, progress := m.groups.observeShard(shard.ID), previous[shard.ID]
-		if !isReconfiguring(shard) || !observation.hasLeader() {
+		observation, progress := m.Groups.ObserveShard(shard.ID), previous[shard.ID]
+		if !shard.IsReconfiguring() || !observation.HasLeader() {
 			continue
 		}
 		if progress == nil || !slices.Equal(progress.replicas, shard.Replicas) {
 			progress = &repairProgress{replicas: shard.Replicas, progressTime: now}
 		}
 		snapshotBytes, matchIndex := int64(0), uint64(0)
-		for _, id := range m.listIncomingReplicas(shard) {
-			status := observation.findReplica(id)
+		for _, id := range m.ListIncomingReplicas(shard) {
+			status := observation.FindReplica(id)
 			snapshotBytes, matchIndex = snapshotBytes+status.SnapshotBytes, matchIndex+status.MatchIndex
 		}
 		if snapshotBytes < progress.snapshotBytes {
@@ -68,14 +69,14 @@ func (m *repairMonitor) recordProgress(state *cluster.State) {
 
 func (m *repairMonitor) isStalled(shard domain.ShardID) bool {
 	progress, timeout := m.progressByShard[shard], repairStallTimeout
-	return progress != nil && m.loop.GetTime()-progress.progressTime > timeout
+	return progress != nil && m.Loop.GetTime()-progress.progressTime > timeout
 }
 
 // findStalledReplica returns the incoming replica that a stalled reconfiguration waits for, or zero.
 func (m *repairMonitor) findStalledReplica(shard cluster.Shard) domain.ReplicaID {
-	for _, id := range m.listIncomingReplicas(shard) {
+	for _, id := range m.ListIncomingReplicas(shard) {
 		// A replica that the leader has not added is not the cause.
-		if status := m.groups.observeShard(shard.ID).findReplica(id); m.isStalled(shard.ID) && status.ID == id && !status.IsCaughtUp {
+		if status := m.Groups.ObserveShard(shard.ID).FindReplica(id); m.isStalled(shard.ID) && status.ID == id && !status.IsCaughtUp {
 			return id
 		}
 	}

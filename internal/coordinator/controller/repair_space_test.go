@@ -21,7 +21,7 @@ const almostNearFullPercent = 21
 func (c *testCluster) waitForProblemText(text string) {
 	c.t.Helper()
 	c.waitUntil(text, func() bool {
-		return slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, text) })
+		return slices.ContainsFunc(c.GetStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, text) })
 	})
 }
 
@@ -30,7 +30,7 @@ func (c *testCluster) storePods() {
 	for index := range 12 {
 		c.putKey(fmt.Sprint("/registry/pods/namespace-0/", index), 512<<10)
 	}
-	for _, id := range c.getStatus().Shards[0].Replicas {
+	for _, id := range c.GetStatus().Shards[0].Replicas {
 		c.stopNode(id)
 		c.startNode(id)
 		c.waitUntilHealthy()
@@ -45,7 +45,7 @@ func checkRepairAndDrainWaitForSpace(t *testing.T, startTestCluster func() *test
 	for _, isDrain := range []bool{false, true} {
 		c := startTestCluster()
 		c.storePods()
-		shards := c.getStatus().Shards
+		shards := c.GetStatus().Shards
 		victim, spares := shards[0].Replicas[0], shards[1].Replicas
 		c.setFreeSpace(almostNearFullPercent, spares...)
 		if c.RunFor(5 * time.Second); isDrain {
@@ -54,10 +54,10 @@ func checkRepairAndDrainWaitForSpace(t *testing.T, startTestCluster func() *test
 			c.stopNode(victim)
 		}
 		c.RunFor(2 * deadNodeTimeout)
-		require.Equal(t, shards[0].Replicas, c.getStatus().Shards[0].Replicas)
+		require.Equal(t, shards[0].Replicas, c.GetStatus().Shards[0].Replicas)
 		c.waitForProblemText("no spare node has the disk space")
 		c.setFreeSpace(lowSpacePercent, spares[1])
-		c.waitUntil("the replica is replaced", func() bool { return slices.Contains(c.getStatus().Shards[0].Replicas, spares[1]) })
+		c.waitUntil("the replica is replaced", func() bool { return slices.Contains(c.GetStatus().Shards[0].Replicas, spares[1]) })
 	}
 }
 
@@ -66,7 +66,7 @@ func TestRequiredMoveWaitsForSpace(t *testing.T) {
 	c.options.Shard.BlockKeyCount = 2 // Sizes are measured by blocks of keys.
 	c.startAllNodes()
 	c.storePods()
-	nodes := c.getStatus().Shards[1].Replicas
+	nodes := c.GetStatus().Shards[1].Replicas
 	c.setFreeSpace(almostNearFullPercent, nodes...)
 	c.RunFor(5 * time.Second)
 	goal := c.submitCommand(admin.MethodMove, movePods)
@@ -109,7 +109,7 @@ func TestMoveToADeadDestinationIsAbortedDespiteChangesOfTheController(t *testing
 	c.options.Controller.MoveBytesPerSecond = 1 << 10
 	c.startAllNodes()
 	c.storePods()
-	nodes, view := c.getStatus().Shards[1].Replicas, c.nodes[gatewayID].View
+	nodes, view := c.GetStatus().Shards[1].Replicas, c.nodes[gatewayID].View
 	isCopying := func() bool {
 		return slices.ContainsFunc(view.GetState().Moves, func(move cluster.Move) bool { return move.Phase == cluster.MoveCopying })
 	}

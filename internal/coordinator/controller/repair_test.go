@@ -29,7 +29,7 @@ func countReconfiguringGroups(state *cluster.State) int {
 func TestFormationUsesDisjointSetsAndSeparatesBusyTypes(t *testing.T) {
 	c := startCluster(t, 3, 9)
 	usedNodes := map[domain.NodeID]bool{}
-	for _, shard := range c.getStatus().Shards {
+	for _, shard := range c.GetStatus().Shards {
 		requireThreeZones(t, shard)
 		for _, id := range shard.Replicas {
 			usedNodes[id] = true
@@ -51,10 +51,10 @@ func TestFormationWaitsABoundedTimeForAbsentNodes(t *testing.T) {
 		var status admin.Status
 		return c.callAdmin(admin.MethodStatus, nil, &status) == nil && len(status.Nodes) == firstStorageID+2
 	})
-	require.Contains(t, c.getStatus().Problems[0].Description, "3 of 6 storage nodes")
+	require.Contains(t, c.GetStatus().Problems[0].Description, "3 of 6 storage nodes")
 	require.ErrorContains(t, c.callAdmin(admin.MethodMove, movePods, nil), "no shards yet")
 	c.waitUntilHealthy()
-	require.Len(t, c.getStatus().Shards, 2)
+	require.Len(t, c.GetStatus().Shards, 2)
 }
 
 func TestDeadNodeIsReplacedFromItsZoneAFewReplicasAtATime(t *testing.T) {
@@ -62,9 +62,9 @@ func TestDeadNodeIsReplacedFromItsZoneAFewReplicasAtATime(t *testing.T) {
 	c.putKey(podKey, 10)
 	c.stopNode(firstStorageID)
 	isOnDeadNode := func(shard admin.Shard) bool { return slices.Contains(shard.Replicas, firstStorageID) }
-	before := c.getStatus().Shards
+	before := c.GetStatus().Shards
 	c.RunFor(deadNodeTimeout - 3*time.Second)
-	status := c.getStatus()
+	status := c.GetStatus()
 	require.Contains(t, status.Problems[0].Description, fmt.Sprintf("lacks its replica on node %d", firstStorageID))
 	for index, shard := range status.Shards {
 		require.Equal(t, before[index].Replicas, shard.Replicas)
@@ -74,9 +74,9 @@ func TestDeadNodeIsReplacedFromItsZoneAFewReplicasAtATime(t *testing.T) {
 	c.nodes[status.Catalog.Leader].View.AddListener(func(state *cluster.State) {
 		maxRepairCount = max(maxRepairCount, countReconfiguringGroups(state))
 	})
-	c.waitUntil("the dead node has no replica", func() bool { return !slices.ContainsFunc(c.getStatus().Shards, isOnDeadNode) })
+	c.waitUntil("the dead node has no replica", func() bool { return !slices.ContainsFunc(c.GetStatus().Shards, isOnDeadNode) })
 	require.Equal(t, 3, maxRepairCount)
-	for _, shard := range c.getStatus().Shards {
+	for _, shard := range c.GetStatus().Shards {
 		requireThreeZones(t, shard)
 	}
 	c.submitCommand(admin.MethodRemoveNode, admin.NodeRequest{Node: firstStorageID})
@@ -86,10 +86,10 @@ func TestDeadNodeIsReplacedFromItsZoneAFewReplicasAtATime(t *testing.T) {
 
 func TestRepairSurvivesTheDeathOfTheSpareNode(t *testing.T) {
 	c := startCluster(t, 1, 5)
-	before := c.getStatus().Shards[0].Replicas
+	before := c.GetStatus().Shards[0].Replicas
 	c.stopNode(before[0])
 	var spare domain.NodeID
-	view := c.nodes[c.getStatus().Catalog.Leader].View
+	view := c.nodes[c.GetStatus().Catalog.Leader].View
 	require.True(t, c.RunUntil(waitTimeout, func() bool {
 		replicas := view.GetState().FindShard(1).Replicas
 		spare = replicas[len(replicas)-1].ID.GetNode()
@@ -97,7 +97,7 @@ func TestRepairSurvivesTheDeathOfTheSpareNode(t *testing.T) {
 	}))
 	c.stopNode(spare)
 	c.waitUntil("the other spare node has the replica", func() bool {
-		replicas := c.getStatus().Shards[0].Replicas
+		replicas := c.GetStatus().Shards[0].Replicas
 		return len(replicas) == 3 && !slices.Contains(replicas, spare) && !slices.Contains(replicas, before[0])
 	})
 	c.putKey(podKey, 10)
@@ -137,7 +137,7 @@ func TestDiskThatIsPutBackDuringItsReplacementRejoins(t *testing.T) {
 
 func TestCatalogLeaderCanBeDrainedAndRemoved(t *testing.T) {
 	c := startCluster(t, 1, 3)
-	leader := admin.NodeRequest{Node: c.getStatus().Catalog.Leader}
+	leader := admin.NodeRequest{Node: c.GetStatus().Catalog.Leader}
 	require.ErrorContains(t, c.callAdmin(admin.MethodDrainNode, leader, nil), "no other live coordinator node")
 
 	spare := c.startNewNode(cluster.RoleCoordinator, c.options.Nodes[leader.Node-1].Zone)
@@ -145,7 +145,7 @@ func TestCatalogLeaderCanBeDrainedAndRemoved(t *testing.T) {
 	c.stopNode(leader.Node)
 	c.submitCommand(admin.MethodRemoveNode, leader)
 	c.waitUntilHealthy()
-	require.Contains(t, c.getStatus().Catalog.Replicas, spare)
+	require.Contains(t, c.GetStatus().Catalog.Replicas, spare)
 	c.putKey(podKey, 10)
 }
 
@@ -153,13 +153,13 @@ func TestShardWithoutQuorumIsReportedAndLeftUnchanged(t *testing.T) {
 	c := startCluster(t, 2, 6)
 	c.putKey(podKey, 10)
 	c.RunFor(3 * time.Second)
-	replicas := c.getStatus().Shards[0].Replicas
+	replicas := c.GetStatus().Shards[0].Replicas
 	c.stopNode(replicas[0])
 	c.stopNode(replicas[1])
 	c.RunFor(2 * deadNodeTimeout)
 
 	startTime := c.GetTime()
-	status := c.getStatus()
+	status := c.GetStatus()
 	require.Less(t, c.GetTime()-startTime, 2*time.Second)
 	require.False(t, status.IsReady)
 	require.Zero(t, status.Shards[0].Leader)

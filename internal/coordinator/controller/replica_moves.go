@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
@@ -21,10 +22,10 @@ const minUsablePlanCount = 5
 // replica votes until the new one has caught up, so it never lowers a group's redundancy.
 func (c *replicaController) moveReplicas(task *eventloop.Task) {
 	usablePlanCounts := map[domain.NodeID]int{}
-	for ; ; task.Sleep(c.loop.Tuning.Placement.ReplicaMoveInterval) {
+	for ; ; task.Sleep(c.Loop.Tuning.Placement.ReplicaMoveInterval) {
 		for _, node := range c.View.GetState().Nodes {
 			usablePlanCounts[node.ID]++
-			if report, isFound := c.nodes.findRecentReport(node.ID); !isFound || report.IsLowOnSpace || node.SlowResource != "" {
+			if report, isFound := c.Nodes.FindRecentReport(node.ID); !isFound || report.IsLowOnSpace || node.SlowResource != "" {
 				delete(usablePlanCounts, node.ID)
 			}
 		}
@@ -33,7 +34,7 @@ func (c *replicaController) moveReplicas(task *eventloop.Task) {
 			if len(state.Routing) == 0 || state.IsIngesting {
 				break
 			}
-			destinations := slices.DeleteFunc(c.nodes.listHosts(state, role), func(host placement.Node) bool {
+			destinations := slices.DeleteFunc(c.Nodes.ListHosts(state, role), func(host placement.Node) bool {
 				return usablePlanCounts[host.ID] < minUsablePlanCount || c.repairs.hasStalledRecently(host)
 			})
 			for _, command := range c.planReplicaMoves(state, role, destinations) {
@@ -50,12 +51,12 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 		destinations[index].SpareBytes = cmp.Or(c.Catalog.GetContact(host.ID).Report.SpareBytes, math.MaxInt64)
 	}
 	var sets []placement.ReplicaSet
-	limit, replicaCounts := getRepairLimit(state)-1, countReplicas(state)
+	limit, replicaCounts := getRepairLimit(state)-1, monitor.CountReplicas(state)
 	for _, shard := range state.Shards {
-		observation := c.groups.observeShard(shard.ID)
+		observation := c.Groups.ObserveShard(shard.ID)
 		switch {
-		case getHostRole(shard.ID) != role || !observation.hasLeader():
-		case isReconfiguring(shard):
+		case monitor.GetHostRole(shard.ID) != role || !observation.HasLeader():
+		case shard.IsReconfiguring():
 			if !c.repairs.isStalled(shard.ID) {
 				limit--
 			}
@@ -63,7 +64,7 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 			destinations = slices.DeleteFunc(destinations, func(host placement.Node) bool { return host.ID == receiver })
 		case c.canMoveReplica(state, shard):
 			sets = append(sets, placement.ReplicaSet{
-				Shard: shard.ID, Members: c.nodes.listMembers(state, shard, replicaCounts), RequiredBytes: observation.usage.DiskBytes * 3 / 2,
+				Shard: shard.ID, Members: c.Nodes.ListMembers(state, shard, replicaCounts), RequiredBytes: observation.Usage.DiskBytes * 3 / 2,
 				IsBalanceable: state.Settings.IsBalancerEnabled && shard.ID != domain.CatalogShard && !shard.HasPinnedNodes,
 			})
 		}
@@ -83,19 +84,19 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 
 // canMoveReplica reports whether all replicas of the group are caught up, and nothing else is changing it.
 func (c *replicaController) canMoveReplica(state *cluster.State, shard cluster.Shard) bool {
-	isMeasured := shard.ID == domain.CatalogShard || c.groups.observeShard(shard.ID).hasUsage
+	isMeasured := shard.ID == domain.CatalogShard || c.Groups.ObserveShard(shard.ID).HasUsage
 	return isMeasured && !shard.IsDraining && state.FindActiveMove(shard.ID) == nil && !slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
-		return replica.IsLeaving || state.FindNode(replica.ID.GetNode()).IsDraining || c.describeReplicaProblem(state, shard, replica) != ""
+		return replica.IsLeaving || state.FindNode(replica.ID.GetNode()).IsDraining || c.DescribeReplicaProblem(state, shard, replica) != ""
 	})
 }
 
 // startReplicaMove probes the group again, since the plan used an observation that may be seconds old.
 func (c *replicaController) startReplicaMove(task *eventloop.Task, planned cluster.Shard, command catalogstate.ReplaceReplica) {
-	c.groups.probeGroups(task, []cluster.Shard{planned})
+	c.Groups.ProbeGroups(task, []cluster.Shard{planned})
 	state := c.View.GetState()
 	shard := state.FindShard(planned.ID)
 	if shard != nil && slices.Equal(shard.Replicas, planned.Replicas) && c.canMoveReplica(state, *shard) &&
 		c.tryReplacement(task, catalogstate.PlannedReplacement{ReplaceReplica: command, IsOptional: true}) {
-		c.loop.Logger.Info("moving a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
+		c.Loop.Logger.Info("moving a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 	}
 }

@@ -26,7 +26,7 @@ func (c *testCluster) startNewNode(role cluster.Role, zone string) domain.NodeID
 }
 
 func (c *testCluster) findProblem(text string) *admin.Problem {
-	for _, problem := range c.getStatus().Problems {
+	for _, problem := range c.GetStatus().Problems {
 		if strings.Contains(problem.Description, text) {
 			return &problem
 		}
@@ -58,8 +58,8 @@ func TestReplicasReturnToSeparateZonesAfterAnOutage(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.NotNil(t, c.findProblem("shard 1 has 2 of its 3 replicas in zone"))
 	c.RunFor(20 * time.Second)
-	require.Empty(t, c.getStatus().Problems)
-	for _, shard := range c.getStatus().Shards {
+	require.Empty(t, c.GetStatus().Problems)
+	for _, shard := range c.GetStatus().Shards {
 		requireThreeZones(t, shard)
 	}
 	c.requireKey(podKey)
@@ -72,14 +72,14 @@ func TestCatalogReturnsToSeparateZonesAfterADrain(t *testing.T) {
 	require.NotNil(t, c.findProblem(`the catalog has 2 of its 3 replicas in zone "zone-0"`))
 	require.NoError(t, c.callAdmin(admin.MethodCancel, admin.CancelRequest{Node: 2}, nil))
 	c.waitUntilHealthy()
-	require.Subset(t, c.getStatus().Catalog.Replicas, []domain.NodeID{2, 4})
+	require.Subset(t, c.GetStatus().Catalog.Replicas, []domain.NodeID{2, 4})
 	c.putKey(podKey, 10)
 }
 
 func TestReplicasAndLeadersSpreadToNewNodesTwoAtATime(t *testing.T) {
 	c := startCluster(t, 12, 3)
 	c.putKey(podKey, 10)
-	view, maxMoveCount := c.nodes[c.getStatus().Catalog.Leader].View, 0
+	view, maxMoveCount := c.nodes[c.GetStatus().Catalog.Leader].View, 0
 	view.AddListener(func(state *cluster.State) {
 		maxMoveCount = max(maxMoveCount, countReconfiguringGroups(state))
 	})
@@ -87,7 +87,7 @@ func TestReplicasAndLeadersSpreadToNewNodesTwoAtATime(t *testing.T) {
 		c.startNewNode(cluster.RoleStorage, fmt.Sprint("zone-", (firstStorageID+index)%3))
 	}
 	c.RunFor(time.Minute)
-	status := c.getStatus()
+	status := c.GetStatus()
 	require.Empty(t, status.Problems)
 	for index := range domain.NodeID(6) {
 		replicaCount, leaderCount := countShards(status, firstStorageID+index)
@@ -104,17 +104,17 @@ func TestReplicasAndLeadersSpreadToNewNodesTwoAtATime(t *testing.T) {
 
 func TestReplicasStayOnNamedNodesAndOffNodesThatAreLowOnSpace(t *testing.T) {
 	c := startCluster(t, 1, 3)
-	named := c.getStatus().Shards[0].Replicas
+	named := c.GetStatus().Shards[0].Replicas
 	for range 3 {
 		c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{Nodes: named}))
 	}
 	added := c.startNewNode(cluster.RoleStorage, "zone-0")
 	c.setFreeSpace(lowSpacePercent, added)
 	c.RunFor(20 * time.Second)
-	require.Equal(t, named, c.getStatus().Shards[0].Replicas)
+	require.Equal(t, named, c.GetStatus().Shards[0].Replicas)
 	c.setFreeSpace(100, added)
 	c.RunFor(20 * time.Second)
-	shards := c.getStatus().Shards
+	shards := c.GetStatus().Shards
 	require.Contains(t, shards[0].Replicas, added)
 	for _, shard := range shards[1:] {
 		require.Equal(t, named, shard.Replicas)
@@ -125,9 +125,9 @@ func TestCoordinatorsGrowToFiveAndShrinkToThree(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	added := []domain.NodeID{c.startNewNode(cluster.RoleCoordinator, "zone-0")}
 	c.RunFor(20 * time.Second)
-	require.Len(t, c.getStatus().Catalog.Replicas, 3, "a fourth voter would tolerate no further failure")
+	require.Len(t, c.GetStatus().Catalog.Replicas, 3, "a fourth voter would tolerate no further failure")
 	added = append(added, c.startNewNode(cluster.RoleCoordinator, "zone-1"))
-	c.waitUntil("the catalog has five replicas", func() bool { return len(c.getStatus().Catalog.Replicas) == 5 })
+	c.waitUntil("the catalog has five replicas", func() bool { return len(c.GetStatus().Catalog.Replicas) == 5 })
 	c.waitUntilHealthy()
 
 	c.stopNode(2)
@@ -136,14 +136,14 @@ func TestCoordinatorsGrowToFiveAndShrinkToThree(t *testing.T) {
 	for _, id := range []domain.NodeID{2, 3} {
 		c.waitForGoal(c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: id}))
 	}
-	require.ElementsMatch(t, append(added, 4), c.getStatus().Catalog.Replicas)
+	require.ElementsMatch(t, append(added, 4), c.GetStatus().Catalog.Replicas)
 	require.ErrorContains(t, c.callAdmin(admin.MethodDrainNode, admin.NodeRequest{Node: 4}, nil), "no other live coordinator")
 	c.putKey(podKey, 10)
 }
 
 func TestStatusNamesAReplicaThatHasNotAppliedItsLog(t *testing.T) {
 	c := startCluster(t, 1, 3)
-	shard := c.getStatus().Shards[0]
+	shard := c.GetStatus().Shards[0]
 	follower := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return id == shard.Leader })[0]
 	c.processes[follower].MaxDiskDelay = 10 * time.Second
 	c.putKey(podKey, 10)
@@ -164,14 +164,14 @@ func TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne(t *testing.T) {
 
 func checkDistantFollowerIsCurrent(t *testing.T, roundTrip time.Duration) error {
 	c := startCluster(t, 1, 3)
-	shard := c.getStatus().Shards[0]
+	shard := c.GetStatus().Shards[0]
 	follower := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return id == shard.Leader })[0]
 	c.putKey(podKey, 10)
 	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return from == follower || to == follower })
 	if problem := c.findProblem("lagging replica"); problem != nil {
 		return errors.New(problem.Description)
 	}
-	require.NotEqual(t, follower, c.getStatus().Shards[0].Leader)
+	require.NotEqual(t, follower, c.GetStatus().Shards[0].Leader)
 	return nil
 }
 
@@ -196,7 +196,7 @@ func TestStatusCanAwaitHeartbeatsToNoticeAStoppedGateway(t *testing.T) {
 func TestStatusThatAwaitsHeartbeatsNamesANodeThatLoadsItsCache(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	c.putKey(podKey, 10)
-	shard := c.getStatus().Shards[0]
+	shard := c.GetStatus().Shards[0]
 	follower := shard.Replicas[(slices.Index(shard.Replicas, shard.Leader)+1)%len(shard.Replicas)]
 	c.stopNode(follower)
 	c.startNode(follower)

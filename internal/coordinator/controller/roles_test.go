@@ -21,7 +21,7 @@ func (c *testCluster) restartAsStorageNode(id domain.NodeID) {
 func TestCatalogReplicaWithoutTheRoleRunsASequencerMember(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	c.restartAsStorageNode(2)
-	problems := c.getStatus().Problems
+	problems := c.GetStatus().Problems
 	c.stopNode(3)
 	c.putKey(podKey, 10)
 	require.Contains(t, fmt.Sprint(problems), "node 2, which lacks the coordinator role")
@@ -33,5 +33,5 @@ func TestCatalogLeaderWithoutTheRoleRunsAController(t *testing.T) {
 	c.restartAsStorageNode(3)
 	c.stopNode(4)
 	c.RunFor(5 * time.Second)
-	require.Contains(t, []domain.NodeID{2, 3}, c.getStatus().Catalog.Leader)
+	require.Contains(t, []domain.NodeID{2, 3}, c.GetStatus().Catalog.Leader)
 }

@@ -45,7 +45,7 @@ func TestStatusListsTheKeptReplicaOfARemovedShardUntilItIsDeleted(t *testing.T) 
 	listDirectories := func() []string {
 		c.RunFor(5 * time.Second)
 		c.waitUntilHealthy()
-		return c.getStatus().Nodes[firstStorageID-1].RemovedShardDirectories
+		return c.GetStatus().Nodes[firstStorageID-1].RemovedShardDirectories
 	}
 	names := listDirectories()
 	require.Len(t, names, 1)

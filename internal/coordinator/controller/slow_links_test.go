@@ -45,7 +45,7 @@ func TestClusterRestartsAndMovesKeysOverSlowLinks(t *testing.T) {
 func (c *testCluster) waitForStall(text string) {
 	c.t.Helper()
 	c.waitUntil("the status reports "+text, func() bool {
-		return slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, text) })
+		return slices.ContainsFunc(c.GetStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, text) })
 	})
 }
 

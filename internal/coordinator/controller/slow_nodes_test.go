@@ -91,7 +91,7 @@ func TestSlowNodeLosesItsLeadershipsAndRegainsThem(t *testing.T) {
 				c.RunFor(10 * time.Second)
 			}))
 			require.Equal(t, led, c.listLedShards(firstStorageID))
-			require.Empty(t, c.getStatus().Problems)
+			require.Empty(t, c.GetStatus().Problems)
 		})
 	}
 }
@@ -99,7 +99,7 @@ func TestSlowNodeLosesItsLeadershipsAndRegainsThem(t *testing.T) {
 func TestSlowCatalogLeaderTransfers(t *testing.T) {
 	var slowNode domain.NodeID
 	c := startSlowCluster(t, cluster.ResourceNetwork, func(id domain.NodeID) bool { return id == slowNode })
-	slowNode = c.getStatus().Catalog.Leader
+	slowNode = c.GetStatus().Catalog.Leader
 	c.RunFor(5 * time.Second)
 	require.Empty(t, c.listLedShards(slowNode))
 }
@@ -142,7 +142,7 @@ func TestVeryDistantNodeLosesItsLeaderships(t *testing.T) {
 	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond, 1200 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			c := startSlowCluster(t, cluster.ResourceCPU, func(domain.NodeID) bool { return false })
-			slowNode := c.getStatus().Shards[c.nodes[gatewayID].View.GetState().Routing.FindRoute(podKey).Shard-1].Leader
+			slowNode := c.GetStatus().Shards[c.nodes[gatewayID].View.GetState().Routing.FindRoute(podKey).Shard-1].Leader
 			// The delay rises gradually, because the silence of a sudden one would cause an election.
 			startTime := c.GetTime()
 			c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
@@ -219,7 +219,7 @@ func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *test
 // checkStalledDiskPenalty delays each write of the stalled disk by minDiskDelay to 3 s.
 func checkStalledDiskPenalty(t *testing.T, minDiskDelay time.Duration) {
 	c := startCluster(t, 3, 3)
-	leader := c.getStatus().Shards[c.findOwner(podKey)-1].Leader
+	leader := c.GetStatus().Shards[c.findOwner(podKey)-1].Leader
 	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
 		if from >= firstStorageID && from != leader && to > gatewayID && to < firstStorageID {
 			return 600 * time.Millisecond

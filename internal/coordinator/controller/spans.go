@@ -11,6 +11,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 const (
@@ -21,22 +23,22 @@ const (
 
 // spanController decides which spans move, and records that in the catalog.
 type spanController struct {
-	observer
+	monitor.Observer
 	moves interface {
 		listRecentMoves() (moves, settlingMoves []balancer.Move)
 	}
 	// planLock is held from reading the rules until the resulting commands have executed, so that
 	// no move starts from rules that an operator has just replaced.
-	planLock *taskLock
+	planLock *eventloop.TaskLock
 	// drainTimes holds since when each draining shard could have been removed.
 	drainTimes map[domain.ShardID]time.Duration
 }
 
 // placeSpans starts the moves that the rules, shard removals and the balancer call for.
 func (c *spanController) placeSpans(task *eventloop.Task) {
-	c.reconcileForever(task, minPlanInterval, func(task *eventloop.Task) {
-		c.planLock.acquire(task)
-		defer c.planLock.release()
+	c.ReconcileForever(task, minPlanInterval, func(task *eventloop.Task) {
+		c.planLock.Acquire(task)
+		defer c.planLock.Release()
 		if state := c.View.GetState(); len(state.Routing) == 0 || state.IsIngesting {
 			return
 		}
@@ -47,64 +49,53 @@ func (c *spanController) placeSpans(task *eventloop.Task) {
 	})
 }
 
-func convertRules(rules []cluster.PlacementRule) (converted balancer.Rules) {
-	for _, rule := range rules {
-		if rule.SpreadCount > 0 {
-			converted.Spreads = append(converted.Spreads, balancer.Spread{Span: rule.GetSpan(), ShardCount: rule.SpreadCount})
-		} else {
-			converted.Pins = append(converted.Pins, balancer.Pin{Span: rule.GetSpan(), Shards: rule.Shards, IsReserved: rule.IsExclusive})
-		}
-	}
-	return converted
-}
-
 func (c *spanController) startPlannedMoves(task *eventloop.Task) {
-	state, now := c.View.GetState(), c.loop.GetTime()
+	state, now := c.View.GetState(), c.Loop.GetTime()
 	input := balancer.Input{
-		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.groups.usage.profile,
-		PreviousProfile: c.groups.usage.earlierProfiles[0], EarlierProfile: c.groups.usage.earlierProfiles[balancer.SustainedRoundCount-1],
-		NodeUsages: c.groups.usage.nodeUsages, SpareBytes: c.listSpareBytes(state), UsableBytes: c.listUsableBytes(state),
-		IsBalancing: state.Settings.IsBalancerEnabled && len(c.groups.usage.rounds) > 1,
+		Layout: state.GetLayout(), Routing: state.Routing, Rules: clusterstatus.ConvertRules(state.Rules), Profile: c.Groups.Usage.Profile,
+		PreviousProfile: c.Groups.Usage.EarlierProfiles[0], EarlierProfile: c.Groups.Usage.EarlierProfiles[balancer.SustainedRoundCount-1],
+		NodeUsages: c.Groups.Usage.NodeUsages, SpareBytes: c.listSpareBytes(state), UsableBytes: c.ListUsableBytes(state),
+		IsBalancing: state.Settings.IsBalancerEnabled && len(c.Groups.Usage.Rounds) > 1,
 	}
 	input.RecentMoves, input.SettlingMoves = c.moves.listRecentMoves()
 	isAwaited := c.findAwaitedShards(state)
-	for _, shard := range listDataShards(state) {
-		observation := c.groups.observeShard(shard.ID)
+	for _, shard := range state.ListDataShards() {
+		observation := c.Groups.ObserveShard(shard.ID)
 		var nodes []domain.NodeID
 		for _, voter := range shard.ListVoters() {
 			nodes = append(nodes, voter.GetNode())
 		}
-		isLowOnSpace := c.nodes.isLowOnSpace(state, shard)
-		if observation.lowSpaceTime = cmp.Or(observation.lowSpaceTime, now); !isLowOnSpace {
-			observation.lowSpaceTime = 0
+		isLowOnSpace := c.Nodes.IsLowOnSpace(state, shard)
+		if observation.LowSpaceTime = cmp.Or(observation.LowSpaceTime, now); !isLowOnSpace {
+			observation.LowSpaceTime = 0
 		}
-		if now >= observation.oversizedCopyEnd {
-			observation.oversizedCopy = balancer.CopySize{}
+		if now >= observation.OversizedCopyEnd {
+			observation.OversizedCopy = balancer.CopySize{}
 		}
 		input.Shards = append(input.Shards, balancer.Shard{
-			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsLowOnSpace: isLowOnSpace, IsReclaimingSpace: now-observation.lowSpaceTime < reclaimDuration,
-			DiskBytes: float64(observation.usage.DiskBytes), OversizedCopy: observation.oversizedCopy, Log: observation.logUsage,
-			IsBusy:   state.FindActiveMove(shard.ID) != nil || state.FindShardFill(shard.ID) != nil || observation.isBackingOff(now),
-			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
+			ID: shard.ID, Nodes: nodes, IsAvailable: observation.HasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.Usage.IsNearFull,
+			IsLowOnSpace: isLowOnSpace, IsReclaimingSpace: now-observation.LowSpaceTime < reclaimDuration,
+			DiskBytes: float64(observation.Usage.DiskBytes), OversizedCopy: observation.OversizedCopy, Log: observation.LogUsage,
+			IsBusy:   state.FindActiveMove(shard.ID) != nil || state.FindShardFill(shard.ID) != nil || observation.IsBackingOff(now),
+			IsExempt: isAwaited[shard.ID] || now < observation.ExemptionEnd,
 		})
 		// The keys of a shard that was never measured would look empty.
-		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())
+		input.IsBalancing = input.IsBalancing && (observation.HasUsage || !observation.HasLeader())
 	}
 	for _, move := range listCopyingMoves(state) {
 		input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
 		if input.HasLoadEnded(convertMove(move)) {
-			c.tryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+			c.TryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 		}
 	}
 	var moves []balancer.Move
 	var lacksSpace map[domain.ShardID]bool
 	task.RunInBackground(func() { moves, lacksSpace = balancer.PlanWithShortages(input) })
 	for _, shard := range input.Shards {
-		c.groups.observeShard(shard.ID).lacksMoveSpace = lacksSpace[shard.ID]
+		c.Groups.ObserveShard(shard.ID).LacksMoveSpace = lacksSpace[shard.ID]
 	}
 	for _, move := range moves {
-		c.tryCommand(task, catalogstate.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
+		c.TryCommand(task, catalogstate.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
 	}
 }
 
@@ -121,14 +112,14 @@ func (c *spanController) listSpareBytes(state *cluster.State) map[domain.NodeID]
 
 // findAwaitedShards returns the shards that an unmet pin needs and could use if they were free.
 func (c *spanController) findAwaitedShards(state *cluster.State) map[domain.ShardID]bool {
-	rules, isAwaited := convertRules(state.Rules), map[domain.ShardID]bool{}
+	rules, isAwaited := clusterstatus.ConvertRules(state.Rules), map[domain.ShardID]bool{}
 	for _, route := range rules.ListViolations(state.Routing) {
 		pin := rules.FindPin(route.Start)
-		if pin == nil || !c.groups.observeShard(route.Shard).hasLeader() {
+		if pin == nil || !c.Groups.ObserveShard(route.Shard).HasLeader() {
 			continue
 		}
 		for _, destination := range pin.Shards {
-			if observation := c.groups.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull && !observation.lacksMoveSpace {
+			if observation := c.Groups.ObserveShard(destination); observation.HasLeader() && !observation.Usage.IsNearFull && !observation.LacksMoveSpace {
 				isAwaited[route.Shard], isAwaited[destination] = true, true
 			}
 		}
@@ -147,12 +138,12 @@ func (c *spanController) abortObsoleteMoves(task *eventloop.Task) {
 	for _, move := range moves {
 		routing = routing.Assign(move.Span, move.Destination)
 	}
-	violations, isAwaited := convertRules(state.Rules).ListViolations(routing), c.findAwaitedShards(state)
+	violations, isAwaited := clusterstatus.ConvertRules(state.Rules).ListViolations(routing), c.findAwaitedShards(state)
 	for _, move := range moves {
 		isForbidden := state.FindShard(move.Destination).IsDraining ||
 			slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) })
 		if isForbidden || (convertMove(move).IsOptional() && (isAwaited[move.Source] || isAwaited[move.Destination])) {
-			c.tryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+			c.TryCommand(task, catalogstate.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 		}
 	}
 }
@@ -164,14 +155,14 @@ func listCopyingMoves(state *cluster.State) []cluster.Move {
 func (c *spanController) removeDrainedShards(task *eventloop.Task) {
 	state, previousTimes := c.View.GetState(), c.drainTimes
 	c.drainTimes = map[domain.ShardID]time.Duration{}
-	for _, shard := range listDataShards(state) {
+	for _, shard := range state.ListDataShards() {
 		command := catalogstate.RemoveShard{Shard: shard.ID}
-		if !shard.IsDraining || !isApplicable(state, command) {
+		if !shard.IsDraining || !monitor.IsApplicable(state, command) {
 			continue
 		}
-		c.drainTimes[shard.ID] = cmp.Or(previousTimes[shard.ID], c.loop.GetTime())
-		if state.FindActiveMove(shard.ID) == nil || c.loop.GetTime()-c.drainTimes[shard.ID] >= lastStepTimeout {
-			c.tryCommand(task, command)
+		c.drainTimes[shard.ID] = cmp.Or(previousTimes[shard.ID], c.Loop.GetTime())
+		if state.FindActiveMove(shard.ID) == nil || c.Loop.GetTime()-c.drainTimes[shard.ID] >= lastStepTimeout {
+			c.TryCommand(task, command)
 		}
 	}
 }
@@ -194,7 +185,7 @@ func (c *spanController) mergeRoutes(task *eventloop.Task) {
 	}
 	for index, route := range state.Routing[1:] {
 		if previous := state.Routing[index]; previous.Shard == route.Shard && !isRuleBound[route.Start] {
-			c.tryCommand(task, catalogstate.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
+			c.TryCommand(task, catalogstate.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
 		}
 	}
 }

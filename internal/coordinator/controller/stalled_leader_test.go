@@ -43,7 +43,7 @@ func (c *testCluster) stallDisks(nodes []domain.NodeID, keys ...string) (resumeD
 // and otherKeys. The shard of podKey must recover with one election.
 func (c *testCluster) requireLeaderReplacement(stalledNodes []domain.NodeID, otherKeys ...string) {
 	c.RunFor(3 * time.Second)
-	shard := c.getStatus().Shards[c.findOwner(podKey)-1]
+	shard := c.GetStatus().Shards[c.findOwner(podKey)-1]
 	require.Contains(c.t, stalledNodes, shard.Leader)
 	healthyNodes := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return slices.Contains(stalledNodes, id) })
 	group := c.nodes[healthyNodes[0]].Host.FindGroup(shard.ID)
@@ -62,7 +62,7 @@ func (c *testCluster) requireLeaderReplacement(stalledNodes []domain.NodeID, oth
 
 // listOtherStorageNodes returns the followers of shard 1, and the storage nodes without a replica of it.
 func (c *testCluster) listOtherStorageNodes() (followers, spares []domain.NodeID) {
-	shard := c.getStatus().Shards[0]
+	shard := c.GetStatus().Shards[0]
 	for _, configured := range c.options.Nodes[firstStorageID-1:] {
 		if !slices.Contains(shard.Replicas, configured.ID) {
 			spares = append(spares, configured.ID)
@@ -79,7 +79,7 @@ func startOverlappingShards(t *testing.T) (*testCluster, []domain.NodeID) {
 	c.options.Settings.IsBalancerEnabled = false
 	c.startAllNodes()
 	_, nodes := c.listOtherStorageNodes()
-	nodes = append(nodes, c.getStatus().Shards[0].Leader)
+	nodes = append(nodes, c.GetStatus().Shards[0].Leader)
 	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{Nodes: nodes}))
 	c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: "events"}, To: 2}))
 	return c, nodes
@@ -125,7 +125,7 @@ func (c *testCluster) deletePodsWithSlowDisks(nodes ...domain.NodeID) (err error
 func TestKnownIssueSlowLeaderBesideASlowShardFailsRangeDeletes(t *testing.T) {
 	t.Run("only the leader is slow", func(t *testing.T) {
 		c, _ := startOverlappingShards(t)
-		require.NoError(t, c.deletePodsWithSlowDisks(c.getStatus().Shards[0].Leader))
+		require.NoError(t, c.deletePodsWithSlowDisks(c.GetStatus().Shards[0].Leader))
 	})
 	c, nodes := startOverlappingShards(t)
 	knownissue.ExpectFailure(t, c.deletePodsWithSlowDisks(nodes...), "shard 1 has not fenced the range")
@@ -135,7 +135,7 @@ func TestKnownIssueSlowLeaderBesideASlowShardFailsRangeDeletes(t *testing.T) {
 // another leader commits a put within 10 s plus 20 round trips.
 func checkDistantLeaderReplacement(t *testing.T, roundTrip time.Duration) error {
 	c := startCluster(t, 1, 3)
-	leader := c.getStatus().Shards[0].Leader
+	leader := c.GetStatus().Shards[0].Leader
 	c.delayLinks(roundTrip, func(_, _ domain.NodeID) bool { return true })
 	c.putKey(podKey, 1)
 	require.NotEmpty(t, c.listLedShards(leader))
@@ -167,7 +167,7 @@ func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {
 	c.options.Settings.ReplicaCount = 5
 	c.startAllNodes()
 	followers, _ := c.listOtherStorageNodes()
-	c.requireLeaderReplacement([]domain.NodeID{c.getStatus().Shards[0].Leader, followers[0]})
+	c.requireLeaderReplacement([]domain.NodeID{c.GetStatus().Shards[0].Leader, followers[0]})
 }
 
 func TestStalledLeaderIsReplacedByADrainingFollower(t *testing.T) {
@@ -179,5 +179,5 @@ func TestStalledLeaderIsReplacedByADrainingFollower(t *testing.T) {
 	for _, id := range followers {
 		c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: id})
 	}
-	c.requireLeaderReplacement([]domain.NodeID{c.getStatus().Shards[0].Leader})
+	c.requireLeaderReplacement([]domain.NodeID{c.GetStatus().Shards[0].Leader})
 }

@@ -15,7 +15,7 @@ func TestLeaderWithRecentStallsKeepsTheLongTimeout(t *testing.T) {
 	c.MinLatency, c.MaxLatency = time.Millisecond, 2*time.Millisecond
 	writers := c.startPodWriters(1, 10, 0)
 	c.RunFor(11 * time.Second)
-	leader := c.getStatus().Shards[0].Leader
+	leader := c.GetStatus().Shards[0].Leader
 	for _, stall := range []time.Duration{180 * time.Millisecond, 350 * time.Millisecond, 350 * time.Millisecond} {
 		endTime := c.GetTime() + stall
 		c.GetExtraDelay = func(from, _ domain.NodeID, _ wire.Message) time.Duration {
@@ -25,7 +25,7 @@ func TestLeaderWithRecentStallsKeepsTheLongTimeout(t *testing.T) {
 			return max(endTime-c.GetTime(), 0)
 		}
 		c.RunFor(8 * time.Second)
-		require.Equal(t, leader, c.getStatus().Shards[0].Leader, "stall of %v", stall)
+		require.Equal(t, leader, c.GetStatus().Shards[0].Leader, "stall of %v", stall)
 	}
 	writers.isStopped = true
 }

@@ -29,7 +29,7 @@ func TestKeyCountsOfManyTypesAreCompleteOrMarked(t *testing.T) {
 	})
 	requireCounts := func(isStale bool) {
 		c.RunFor(3 * time.Second)
-		status, counts := c.getStatus(), map[string]int64{}
+		status, counts := c.GetStatus(), map[string]int64{}
 		for _, described := range status.Types {
 			require.Equal(t, isStale, described.IsKeyCountStale, described.Name)
 			if described.KeyCount > 0 {
@@ -58,7 +58,7 @@ func TestTypesBeyondTheLimitsAreCountedTogether(t *testing.T) {
 	})
 	c.RunFor(3 * time.Second)
 	var countedKeys, prefixBytes int64
-	for _, described := range c.getStatus().Types {
+	for _, described := range c.GetStatus().Types {
 		require.LessOrEqual(t, len(described.Prefix), 1024)
 		if described.KeyCount > 0 {
 			countedKeys, prefixBytes = countedKeys+described.KeyCount, prefixBytes+int64(len(described.Prefix))

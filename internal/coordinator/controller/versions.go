@@ -1,14 +1,13 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 const (
@@ -19,11 +18,9 @@ const (
 )
 
 // versionController activates new format versions.
-type versionController struct{ *term }
-
-// versionProber is the part of versionController that status and the admin API use.
-type versionProber interface {
-	prepareActivation(task *eventloop.Task) catalogstate.ActivateVersion
+type versionController struct {
+	*monitor.Term
+	activationDelay time.Duration
 }
 
 // activateVersionAfterDelay activates a later format version once every node has accepted it throughout
@@ -31,8 +28,8 @@ type versionProber interface {
 func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 	c.activateMinVersion(task)
 	var pendingVersion codec.Version
-	for successCount := 0; c.View.GetState().GetFormatVersion() < codec.MaxVersion; task.Sleep(c.ActivationDelay / activationProbeCount) {
-		command := c.prepareActivation(task)
+	for successCount := 0; c.View.GetState().GetFormatVersion() < codec.MaxVersion; task.Sleep(c.activationDelay / activationProbeCount) {
+		command := c.PrepareActivation(task)
 		if command.Version != pendingVersion {
 			pendingVersion, successCount = command.Version, 0
 		}
@@ -42,8 +39,8 @@ func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 			successCount = 0
 		case successCount < activationProbeCount:
 			successCount++
-		case c.tryCommand(task, command):
-			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
+		case c.TryCommand(task, command):
+			c.Loop.Logger.Info("activated a format version", "format_version", command.Version)
 		}
 	}
 }
@@ -51,24 +48,24 @@ func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 // activateMinVersion brings the catalog of an earlier release to codec.MinActiveVersion. No node is asked,
 // because one that does not accept that version cannot connect to this one.
 func (c *versionController) activateMinVersion(task *eventloop.Task) {
-	for ; c.View.GetState().GetFormatVersion() < codec.MinActiveVersion; task.Sleep(probeTimeout) {
+	for ; c.View.GetState().GetFormatVersion() < codec.MinActiveVersion; task.Sleep(monitor.ProbeTimeout) {
 		command := catalogstate.ActivateVersion{Version: codec.MinActiveVersion}
 		for _, node := range c.View.GetState().Nodes {
 			command.Nodes = append(command.Nodes, catalogstate.NodeVersion{Node: node.ID, MaxVersion: command.Version})
 		}
-		if c.tryCommand(task, command) {
-			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
+		if c.TryCommand(task, command) {
+			c.Loop.Logger.Info("activated a format version", "format_version", command.Version)
 		}
 	}
 }
 
-// prepareActivation asks the live nodes for their versions, unless the newest one is active. The command
+// PrepareActivation asks the live nodes for their versions, unless the newest one is active. The command
 // has the highest version that all of them accept, but at least the next one.
-func (c *versionController) prepareActivation(task *eventloop.Task) catalogstate.ActivateVersion {
+func (c *versionController) PrepareActivation(task *eventloop.Task) catalogstate.ActivateVersion {
 	state := c.View.GetState()
 	var nodes []domain.NodeID
 	for _, node := range state.Nodes {
-		if state.GetFormatVersion() < codec.MaxVersion && c.Catalog.GetContact(node.ID).Silence < liveNodeTimeout {
+		if state.GetFormatVersion() < codec.MaxVersion && c.Catalog.GetContact(node.ID).Silence < monitor.LiveNodeTimeout {
 			nodes = append(nodes, node.ID)
 		}
 	}
@@ -77,16 +74,4 @@ func (c *versionController) prepareActivation(task *eventloop.Task) catalogstate
 		command.Version = min(command.Version, max(stated.MaxVersion, state.GetFormatVersion()+1))
 	}
 	return command
-}
-
-// addVersions sets the format versions of status and of its nodes.
-func addVersions(status *admin.Status, active codec.Version, stated []catalogstate.NodeVersion) {
-	status.FormatVersion = active
-	for index := range status.Nodes {
-		node := &status.Nodes[index]
-		node.MaxFormatVersion = active
-		if found := slices.IndexFunc(stated, func(version catalogstate.NodeVersion) bool { return version.Node == node.ID }); found >= 0 {
-			node.MaxFormatVersion = stated[found].MaxVersion
-		}
-	}
 }

@@ -21,7 +21,7 @@ func startClusterWithSpareCoordinator(t *testing.T) (c *testCluster, spare domai
 	c = startCluster(t, 1, 3)
 	spare = c.startNewNode(cluster.RoleCoordinator, "zone-3")
 	c.RunFor(3 * time.Second)
-	group := c.getStatus().Catalog
+	group := c.GetStatus().Catalog
 	return c, spare, slices.DeleteFunc(group.Replicas, func(id domain.NodeID) bool { return id == group.Leader })
 }
 
@@ -58,7 +58,7 @@ func TestStatusNamesTheWitnessesThatTheCatalogAwaits(t *testing.T) {
 		return to != absent[1] || message.GetKind() != witnessQueryKind
 	}
 	c.RunFor(40 * time.Second)
-	require.Contains(t, fmt.Sprint(c.getStatus().Problems), fmt.Sprint("witnesses ", absent))
+	require.Contains(t, fmt.Sprint(c.GetStatus().Problems), fmt.Sprint("witnesses ", absent))
 }
 
 func TestPredecessorStaysUntilItsSuccessorHasTheMarks(t *testing.T) {

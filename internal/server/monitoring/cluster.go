@@ -8,12 +8,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 )
 
 // Only the catalog leader exports the metrics of this file.
 
-func writeCluster(w writer, statistics *controller.Statistics) {
+func writeCluster(w writer, statistics *clusterstatus.Statistics) {
 	status := &statistics.Status
 	w.writeGauge("cluster_problems", "Problems that kshard status lists.", float64(len(status.Problems)))
 	for _, node := range status.Nodes {
@@ -62,7 +62,7 @@ func writeResources(w writer, types []admin.Type, hasLeader map[domain.ShardID]b
 	}
 }
 
-func writeMoves(w writer, statistics *controller.Statistics, state *cluster.State) {
+func writeMoves(w writer, statistics *clusterstatus.Statistics, state *cluster.State) {
 	counts := map[string]float64{string(cluster.MoveCopying): 0, admin.PhaseFencing: 0, string(cluster.MoveCommitted): 0, string(cluster.MoveAborted): 0}
 	var copiedBytes int64
 	for _, move := range statistics.Status.Moves {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
@@ -24,7 +24,7 @@ type Statistics struct {
 	Gateway    *gateway.Statistics
 	PointReads *pointread.Statistics
 	WatchLag   watch.Lag
-	Controller *controller.Statistics
+	Controller *clusterstatus.Statistics
 	// HistoryAge is valid with Controller.
 	HistoryAge time.Duration
 }

@@ -1,4 +1,4 @@
-package controller
+package monitor
 
 import (
 	"slices"
@@ -23,19 +23,19 @@ const (
 func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard domain.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
 	var followerRoundTrip time.Duration
 	for _, replica := range group.Replicas {
-		if path := m.loop.GetPath(replica.ID.GetNode()); replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
+		if path := m.Loop.GetPath(replica.ID.GetNode()); replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
 			followerRoundTrip = max(followerRoundTrip, path.RoundTrip)
 		}
 	}
 	fetchProgress := func(task *eventloop.Task, node domain.NodeID) *wire.AppliedReply {
-		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+max(roundTrip, followerRoundTrip))
+		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, ProbeTimeout+max(roundTrip, followerRoundTrip))
 		reply, _ := message.(*wire.AppliedReply)
 		return reply
 	}
 	leader := fetchProgress(task, group.Leader)
 	var current []domain.ReplicaID
-	runInParallel(task, group.Replicas, probeTimeout+followerRoundTrip, func(task *eventloop.Task, replica wire.ReplicaStatus) {
-		for deadline := m.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && m.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
+	eventloop.RunInParallel(task, group.Replicas, ProbeTimeout+followerRoundTrip, func(task *eventloop.Task, replica wire.ReplicaStatus) {
+		for deadline := m.Loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && m.Loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
 			progress := leader
 			if replica.ID != leader.Replica {
 				progress = fetchProgress(task, replica.ID.GetNode())

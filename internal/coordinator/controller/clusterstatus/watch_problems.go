@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -11,9 +11,9 @@ import (
 // maxWatchLag exceeds the delay of a failover.
 const maxWatchLag = 5 * time.Second
 
-func (r *statusReporter) listWatchProblems(state *cluster.State) (problems []admin.Problem) {
+func (r *Reporter) listWatchProblems(state *cluster.State) (problems []admin.Problem) {
 	for _, node := range state.Nodes {
-		if lag := r.Catalog.GetContact(node.ID).Report.WatchLag; lag > maxWatchLag && r.nodes.isLive(node.ID) {
+		if lag := r.Catalog.GetContact(node.ID).Report.WatchLag; lag > maxWatchLag && r.Nodes.IsLive(node.ID) {
 			problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
 				"a watch on gateway %d is %v behind, so its client acts on old objects; if that lasts, the client reads too slowly or the gateway's link is full",
 				node.ID, lag.Round(time.Second))})

@@ -1,4 +1,4 @@
-package controller
+package monitor
 
 import (
 	"cmp"
@@ -22,18 +22,18 @@ const (
 	toleratedQueueingDelay = 25 * time.Millisecond
 )
 
-// usageHistory holds the measurements that the balancer plans from. Plans read its slices and maps in the
+// UsageHistory holds the measurements that the balancer plans from. Plans read its slices and maps in the
 // background, so each round replaces them.
-type usageHistory struct {
-	// rounds holds the traffic of the last historyRoundCount rounds, oldest first.
-	rounds [][]balancer.Point
+type UsageHistory struct {
+	// Rounds holds the traffic of the last historyRoundCount Rounds, oldest first.
+	Rounds [][]balancer.Point
 	// blocks holds the stored keys at roundTime.
 	blocks    []balancer.Point
 	roundTime time.Duration
-	profile   balancer.Profile
-	// earlierProfiles[index] is index+1 rounds older than profile.
-	earlierProfiles [balancer.SustainedRoundCount]balancer.Profile
-	nodeUsages      map[domain.NodeID]balancer.NodeUsage
+	Profile   balancer.Profile
+	// EarlierProfiles[index] is index+1 rounds older than profile.
+	EarlierProfiles [balancer.SustainedRoundCount]balancer.Profile
+	NodeUsages      map[domain.NodeID]balancer.NodeUsage
 	baseLatencies   map[domain.NodeID]baseLatencies
 }
 
@@ -50,27 +50,27 @@ func estimateUtilization(latency time.Duration, base *time.Duration) float64 {
 }
 
 func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
-	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
+	eventloop.RunInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
 	var usages []wire.UsageReply
 	for _, shard := range shards {
-		observation, factor := m.observeShard(shard.ID), m.loop.Tuning.Balancer.TrafficFactor
-		usage := observation.usage
+		observation, factor := m.ObserveShard(shard.ID), m.Loop.Tuning.Balancer.TrafficFactor
+		usage := observation.Usage
 		usage.ReadCount *= factor
 		usage.WriteCount *= factor
-		observation.logUsage.AddSample(float64(factor) * float64(usage.ApplyDuration) / float64(max(usage.Window, 1)))
+		observation.LogUsage.AddSample(float64(factor) * float64(usage.ApplyDuration) / float64(max(usage.Window, 1)))
 		usages = append(usages, usage)
 	}
-	history, layout, now := m.usage, m.View.GetState().GetLayout(), m.loop.GetTime()
-	history.nodeUsages, history.baseLatencies = m.measureNodes()
+	history, layout, now := m.Usage, m.View.GetState().GetLayout(), m.Loop.GetTime()
+	history.NodeUsages, history.baseLatencies = m.measureNodes()
 	task.RunInBackground(func() { history.addRound(layout, now, usages) })
-	m.usage = history
+	m.Usage = history
 }
 
 // measureNodes returns the fields of m.usage with the last report of each node added.
 func (m *groupMonitor) measureNodes() (map[domain.NodeID]balancer.NodeUsage, map[domain.NodeID]baseLatencies) {
 	usages, bases := map[domain.NodeID]balancer.NodeUsage{}, map[domain.NodeID]baseLatencies{}
 	for _, node := range m.View.GetState().Nodes {
-		report, usage, base := m.Catalog.GetContact(node.ID).Report, m.usage.nodeUsages[node.ID], m.usage.baseLatencies[node.ID]
+		report, usage, base := m.Catalog.GetContact(node.ID).Report, m.Usage.NodeUsages[node.ID], m.Usage.baseLatencies[node.ID]
 		usage[balancer.CPU].AddSample(float64(report.CPUPercent) / 100)
 		usage[balancer.EventLoop].AddSample(float64(report.Latencies.CPU) / float64(toleratedQueueingDelay))
 		usage[balancer.Disk].AddSample(estimateUtilization(report.Latencies.Disk, &base.disk))
@@ -81,24 +81,24 @@ func (m *groupMonitor) measureNodes() (map[domain.NodeID]balancer.NodeUsage, map
 }
 
 // addRound makes the usage of every shard the newest round.
-func (h *usageHistory) addRound(layout keyspace.Layout, now time.Duration, usages []wire.UsageReply) {
+func (h *UsageHistory) addRound(layout keyspace.Layout, now time.Duration, usages []wire.UsageReply) {
 	var traffic, blocks, points []balancer.Point
 	for _, usage := range usages {
 		traffic = append(traffic, convertSamples(usage, maxRoundSampleCount/len(usages))...)
 		blocks = append(blocks, convertBlocks(usage.Blocks)...)
 	}
-	if len(h.rounds) > 0 {
+	if len(h.Rounds) > 0 {
 		points = balancer.ListGrowth(layout, h.blocks, blocks, max(now-h.roundTime, time.Millisecond).Seconds())
 	}
-	h.rounds = append(slices.Clone(h.rounds[max(len(h.rounds)+1-historyRoundCount, 0):]), traffic)
-	for _, point := range slices.Concat(h.rounds...) {
+	h.Rounds = append(slices.Clone(h.Rounds[max(len(h.Rounds)+1-historyRoundCount, 0):]), traffic)
+	for _, point := range slices.Concat(h.Rounds...) {
 		for dimension := range point.Load {
-			point.Load[dimension] /= float64(len(h.rounds))
+			point.Load[dimension] /= float64(len(h.Rounds))
 		}
 		points = append(points, point)
 	}
-	copy(h.earlierProfiles[1:], h.earlierProfiles[:])
-	h.earlierProfiles[0], h.profile = h.profile, balancer.NewProfile(append(points, blocks...))
+	copy(h.EarlierProfiles[1:], h.EarlierProfiles[:])
+	h.EarlierProfiles[0], h.Profile = h.Profile, balancer.NewProfile(append(points, blocks...))
 	h.blocks, h.roundTime = blocks, now
 }
 

@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -23,26 +23,19 @@ type GroupStatistics struct {
 	HealthyCount, VoterCount int
 }
 
-// GetStatistics returns nil unless the node leads the catalog. It sends no message.
-func (r *Runner) GetStatistics() *Statistics {
-	if r.current == nil {
-		return nil
-	}
-	return r.current.status.getStatistics()
-}
-
-func (r *statusReporter) getStatistics() *Statistics {
+// GetStatistics sends no message.
+func (r *Reporter) GetStatistics() *Statistics {
 	state := r.View.GetState()
 	statistics := &Statistics{Status: r.describeCluster()}
-	statistics.CompletedMoveCount, statistics.FailedMoveCount = r.moves.getMoveCounts()
+	statistics.CompletedMoveCount, statistics.FailedMoveCount = r.Moves.GetMoveCounts()
 	for _, shard := range state.Shards {
-		observation := r.groups.observeShard(shard.ID)
+		observation := r.Groups.ObserveShard(shard.ID)
 		group := GroupStatistics{
-			Shard: shard.ID, HasLeader: observation.hasLeader(), IsNearFull: observation.usage.IsNearFull, VoterCount: len(shard.ListVoters()),
+			Shard: shard.ID, HasLeader: observation.HasLeader(), IsNearFull: observation.Usage.IsNearFull, VoterCount: len(shard.ListVoters()),
 		}
 		zone, _ := r.findZoneViolation(state, shard)
 		group.HasZoneViolation = zone != ""
-		for _, replica := range observation.group.Replicas {
+		for _, replica := range observation.Group.Replicas {
 			if replica.IsVoter && replica.IsCaughtUp {
 				group.HealthyCount++
 			}

@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 // alarmSummaries continue "the replica of shard S on node N".
@@ -19,7 +20,7 @@ var alarmSummaries = map[cluster.AlarmKind]string{
 }
 
 // listAlarmProblems describes the active alarms of the nodes' last heartbeats.
-func (r *statusReporter) listAlarmProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *Reporter) listAlarmProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, node := range state.Nodes {
 		for _, alarm := range r.Catalog.GetContact(node.ID).Report.Alarms {
 			if !alarm.IsResolved {
@@ -34,5 +35,5 @@ func describeAlarm(node domain.NodeID, alarm cluster.Alarm) string {
 	if alarm.Kind == cluster.AlarmDamagedLog {
 		return fmt.Sprintf("the log of node %d is damaged; let the node run until it has repaired it (%s)", node, alarm.Description)
 	}
-	return fmt.Sprintf("the replica of %s on node %d %s (%s)", nameGroup(alarm.Shard), node, alarmSummaries[alarm.Kind], alarm.Description)
+	return fmt.Sprintf("the replica of %s on node %d %s (%s)", monitor.NameGroup(alarm.Shard), node, alarmSummaries[alarm.Kind], alarm.Description)
 }

@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -9,11 +9,11 @@ import (
 )
 
 // listPrefixProblems has one problem for each --etcd-prefix in use that is not the cluster's key prefix.
-func (r *statusReporter) listPrefixProblems(state *cluster.State) (problems []admin.Problem) {
+func (r *Reporter) listPrefixProblems(state *cluster.State) (problems []admin.Problem) {
 	var prefixes []string
 	for _, node := range state.Nodes {
 		prefix := r.Catalog.GetContact(node.ID).Report.ForeignKeyPrefix
-		if prefix == "" || !r.nodes.isLive(node.ID) || slices.Contains(prefixes, prefix) {
+		if prefix == "" || !r.Nodes.IsLive(node.ID) || slices.Contains(prefixes, prefix) {
 			continue
 		}
 		prefixes = append(prefixes, prefix)

@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -9,10 +9,10 @@ import (
 )
 
 // listLinkProblems describes the cut links between live nodes.
-func (r *statusReporter) listLinkProblems(state *cluster.State) (problems []admin.Problem) {
+func (r *Reporter) listLinkProblems(state *cluster.State) (problems []admin.Problem) {
 	reportersByPeer := map[domain.NodeID][]domain.NodeID{}
 	for _, node := range state.Nodes {
-		if !r.nodes.isLive(node.ID) {
+		if !r.Nodes.IsLive(node.ID) {
 			continue
 		}
 		for _, peer := range r.Catalog.GetContact(node.ID).Report.UnreachablePeers {
@@ -20,7 +20,7 @@ func (r *statusReporter) listLinkProblems(state *cluster.State) (problems []admi
 		}
 	}
 	for _, node := range state.Nodes {
-		if reporters := reportersByPeer[node.ID]; len(reporters) > 0 && r.nodes.isLive(node.ID) {
+		if reporters := reportersByPeer[node.ID]; len(reporters) > 0 && r.Nodes.IsLive(node.ID) {
 			description := fmt.Sprintf("node %d does not answer nodes %v; if it is running, repair the network between them before you stop another node", node.ID, reporters)
 			problems = append(problems, admin.Problem{Description: description})
 		}

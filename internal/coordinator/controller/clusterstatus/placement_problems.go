@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -7,20 +7,21 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
 // listPlacementProblems describes the groups that depend on one node or one zone, and the slow nodes.
-func (r *statusReporter) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *Reporter) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, shard := range state.Shards {
 		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
 		switch zone, count := r.findZoneViolation(state, shard); {
 		case voterCount < cluster.MinRedundantCount:
-			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, cluster.MinRedundantCount)
+			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", monitor.NameGroup(shard.ID), voterCount, cluster.MinRedundantCount)
 		case zone != "":
 			problem.IsAdvisory = true
 			problem.Description = fmt.Sprintf("%s has %d of its %d replicas in zone %q and would stop without that zone; one moves once another zone has a spare %s node",
-				nameGroup(shard.ID), count, voterCount, zone, getHostRole(shard.ID))
+				monitor.NameGroup(shard.ID), count, voterCount, zone, monitor.GetHostRole(shard.ID))
 		default:
 			continue
 		}
@@ -28,7 +29,7 @@ func (r *statusReporter) listPlacementProblems(state *cluster.State, types []adm
 		problems = append(problems, problem)
 	}
 	for _, node := range state.Nodes {
-		if r.nodes.isStillSlow(state, node) && r.nodes.isLive(node.ID) {
+		if r.Nodes.IsStillSlow(state, node) && r.Nodes.IsLive(node.ID) {
 			sample := r.Catalog.GetContact(node.ID).Report.Latencies
 			description := fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
 				node.ID, node.SlowResource, sample.GetLatency(node.SlowResource).Round(100*time.Microsecond))
@@ -62,8 +63,8 @@ func listZoneProblems(state *cluster.State) (problems []admin.Problem) {
 
 // findZoneViolation returns the zone that the group depends on and its number of replicas there. It
 // returns "" if there is none, or if the cluster has too few zones to survive the loss of one.
-func (r *statusReporter) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
-	zone, replicaCount = placement.FindCriticalZone(r.nodes.listMembers(state, shard, nil))
+func (r *Reporter) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
+	zone, replicaCount = placement.FindCriticalZone(r.Nodes.ListMembers(state, shard, nil))
 	zones := map[string]bool{}
 	for _, node := range state.Nodes {
 		if node.Zone != "" && node.Disk != 0 {

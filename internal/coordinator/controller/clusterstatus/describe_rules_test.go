@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -29,8 +29,8 @@ func TestDescribeRulesAgreesWithAScanOfAllViolations(t *testing.T) {
 				})
 			}
 		}
-		violations := convertRules(state.Rules).ListViolations(state.Routing)
-		for index, rule := range describeRules(state) {
+		violations := ConvertRules(state.Rules).ListViolations(state.Routing)
+		for index, rule := range DescribeRules(state) {
 			isViolated := slices.ContainsFunc(violations, func(route keyspace.Route) bool {
 				return route.Overlaps(rule.Span) || (state.Rules[index].IsExclusive && slices.Contains(rule.Shards, route.Shard))
 			})
@@ -49,9 +49,9 @@ func TestManyRulesDoNotEachScanTheViolations(t *testing.T) {
 				state.Routing = state.Routing.Assign(rule.GetSpan(), 2)
 			}
 		}
-		violations, readCount := convertRules(state.Rules).ListViolations(state.Routing), 0
+		violations, readCount := ConvertRules(state.Rules).ListViolations(state.Routing), 0
 		require.Len(t, violations, ruleCount/2)
-		require.Equal(t, describeRules(state), evaluateRules(state, len(violations), func(index int) keyspace.Route {
+		require.Equal(t, DescribeRules(state), evaluateRules(state, len(violations), func(index int) keyspace.Route {
 			readCount++
 			return violations[index]
 		}))

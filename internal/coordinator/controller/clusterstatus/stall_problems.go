@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -11,7 +11,7 @@ import (
 )
 
 // listStallProblems describes work that does not advance although the nodes that do it may be alive.
-func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *Reporter) listStallProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	addProblem := func(affectedTypes []string, format string, arguments ...any) {
 		problems = append(problems, admin.Problem{Description: fmt.Sprintf(format, arguments...), AffectedTypes: affectedTypes})
 	}
@@ -29,7 +29,7 @@ func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.T
 		addProblem(nil, "the witnesses are still the coordinators %v; stop none until the new ones have joined", state.ListWitnessCoordinators())
 	}
 	for _, move := range state.Moves {
-		if age, isStalled := r.moves.getStallDuration(move.ID); isStalled {
+		if age, isStalled := r.Moves.GetStallDuration(move.ID); isStalled {
 			addProblem(listAffectedTypes(state, types, move.Source, move.Destination),
 				"move %d of %v is stuck: it is %s and has made no progress for %v; the leaders of shards %d and %d must reach each other and the coordinators",
 				move.ID, move.Span, move.Phase, age.Round(time.Second), move.Source, move.Destination)
@@ -37,7 +37,7 @@ func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.T
 	}
 	for _, node := range state.Nodes {
 		switch report := r.Catalog.GetContact(node.ID).Report; {
-		case !r.nodes.isLive(node.ID):
+		case !r.Nodes.IsLive(node.ID):
 		case report.LacksMarks && slices.Contains(state.ListWitnessCoordinators(), node.ID):
 			addProblem(nil, "the coordinator on node %d has yet to catch up as a witness; stop no other, and read its log if this lasts", node.ID)
 		case report.IsWithdrawn:

@@ -1,4 +1,4 @@
-package controller
+package monitor
 
 import (
 	"cmp"
@@ -23,18 +23,18 @@ const (
 	minBlocksPerPart = 10
 )
 
-// keySurveyor scans the keys of the shards, and owns the last count of each type.
-type keySurveyor struct {
-	observer
+// KeySurveyor scans the keys of the shards, and owns the last count of each type.
+type KeySurveyor struct {
+	Observer
 	survey typeSurvey
 }
 
 // scanRoutes calls scan in parallel for the part of span on each shard, with a current revision.
 // It reports whether all calls returned true within timeout.
-func (k *keySurveyor) scanRoutes(task *eventloop.Task, span keyspace.Span, timeout time.Duration, scan func(*eventloop.Task, wire.ScanRequest) bool) bool {
+func (k *KeySurveyor) scanRoutes(task *eventloop.Task, span keyspace.Span, timeout time.Duration, scan func(*eventloop.Task, wire.ScanRequest) bool) bool {
 	isComplete := true
-	return runInParallel(task, k.View.GetState().Routing.Partition(span), timeout, func(task *eventloop.Task, route keyspace.Route) {
-		if k.groups.observeShard(route.Shard).isUnreachable {
+	return eventloop.RunInParallel(task, k.View.GetState().Routing.Partition(span), timeout, func(task *eventloop.Task, route keyspace.Route) {
+		if k.Groups.ObserveShard(route.Shard).IsUnreachable {
 			isComplete = false
 			return
 		}
@@ -45,13 +45,13 @@ func (k *keySurveyor) scanRoutes(task *eventloop.Task, span keyspace.Span, timeo
 }
 
 // newKeyScan returns a request, without a limit, for the keys of span at a current revision.
-func (k *keySurveyor) newKeyScan(task *eventloop.Task, span keyspace.Span) wire.ScanRequest {
+func (k *KeySurveyor) newKeyScan(task *eventloop.Task, span keyspace.Span) wire.ScanRequest {
 	current := eventloop.Await(task, func(resolve func(sequencer.Range)) { k.Sequencer.Allocate(0, resolve) })
 	return wire.ScanRequest{Span: span, Revision: current.Last, MaxBytes: wire.MaxPageBytes, KeysOnly: true}
 }
 
-// isKnownEmpty reports whether every shard of span answers that it has no key there.
-func (k *keySurveyor) isKnownEmpty(task *eventloop.Task, span keyspace.Span) bool {
+// IsKnownEmpty reports whether every shard of span answers that it has no key there.
+func (k *KeySurveyor) IsKnownEmpty(task *eventloop.Task, span keyspace.Span) bool {
 	return k.scanRoutes(task, span, surveyTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
 		request.Limit = 1
 		reply, _ := k.Shards.Scan(task, request)
@@ -59,25 +59,25 @@ func (k *keySurveyor) isKnownEmpty(task *eventloop.Task, span keyspace.Span) boo
 	})
 }
 
-// measureSpan returns the current distribution of stored bytes in span, fine enough to divide it
+// MeasureSpan returns the current distribution of stored bytes in span, fine enough to divide it
 // into partCount parts. It lists the keys of a small span, and gives each its block's mean size.
-func (k *keySurveyor) measureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error) {
+func (k *KeySurveyor) MeasureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error) {
 	state := k.View.GetState()
 	var blocks []wire.Block
-	runInParallel(task, balancer.ListOwners(state.Routing, span), usageTimeout, k.groups.refreshUsage)
+	eventloop.RunInParallel(task, balancer.ListOwners(state.Routing, span), usageTimeout, k.Groups.refreshUsage)
 	for _, route := range state.Routing.Partition(span) {
-		observation := k.groups.observeShard(route.Shard)
-		if !observation.hasLeader() || !observation.hasUsage {
+		observation := k.Groups.ObserveShard(route.Shard)
+		if !observation.HasLeader() || !observation.HasUsage {
 			return balancer.Profile{}, fmt.Errorf("shard %d, which owns %v, does not report its size; see `kshard status`", route.Shard, route.Span)
 		}
-		blocks = append(blocks, clipBlocks(observation.usage.Blocks, route.Span)...)
+		blocks = append(blocks, ClipBlocks(observation.Usage.Blocks, route.Span)...)
 	}
 	var points []balancer.Point
 	if len(blocks) >= minBlocksPerPart*partCount {
 		points = convertBlocks(blocks)
 	} else if !k.scanRoutes(task, span, measureTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
 		return k.visitKeys(task, request, func(key string) {
-			points = append(points, balancer.Point{Key: key, Load: balancer.Load{balancer.StoredBytes: getMeanSize(clipBlocks(blocks, keyspace.NewKeySpan(key)))}})
+			points = append(points, balancer.Point{Key: key, Load: balancer.Load{balancer.StoredBytes: GetMeanSize(ClipBlocks(blocks, keyspace.NewKeySpan(key)))}})
 		})
 	}) {
 		return balancer.Profile{}, fmt.Errorf("could not list the keys of %v within %v; retry, or use --at", span, measureTimeout)
@@ -88,7 +88,7 @@ func (k *keySurveyor) measureSpan(task *eventloop.Task, span keyspace.Span, part
 }
 
 // visitKeys passes every key of the request's span to visit, and reports whether it got them all.
-func (k *keySurveyor) visitKeys(task *eventloop.Task, request wire.ScanRequest, visit func(key string)) bool {
+func (k *KeySurveyor) visitKeys(task *eventloop.Task, request wire.ScanRequest, visit func(key string)) bool {
 	const pageKeyCount = 2000
 	request.Limit = pageKeyCount
 	for {
@@ -108,8 +108,8 @@ func (k *keySurveyor) visitKeys(task *eventloop.Task, request wire.ScanRequest, 
 	}
 }
 
-// clipBlocks returns the blocks that overlap span. The first one starts no earlier than span.
-func clipBlocks(blocks []wire.Block, span keyspace.Span) []wire.Block {
+// ClipBlocks returns the blocks that overlap span. The first one starts no earlier than span.
+func ClipBlocks(blocks []wire.Block, span keyspace.Span) []wire.Block {
 	compareStart := func(block wire.Block, key string) int { return cmp.Compare(block.Start, key) }
 	low, isExact := slices.BinarySearchFunc(blocks, span.Start, compareStart)
 	if !isExact {
@@ -126,8 +126,8 @@ func clipBlocks(blocks []wire.Block, span keyspace.Span) []wire.Block {
 	return clipped
 }
 
-// getMeanSize returns the bytes per key of blocks, or 1 if they are empty.
-func getMeanSize(blocks []wire.Block) float64 {
+// GetMeanSize returns the bytes per key of blocks, or 1 if they are empty.
+func GetMeanSize(blocks []wire.Block) float64 {
 	var byteCount, keyCount int64
 	for _, block := range blocks {
 		byteCount, keyCount = byteCount+block.ByteCount, keyCount+block.KeyCount

@@ -1,4 +1,4 @@
-package controller
+package clusterstatus
 
 import (
 	"fmt"
@@ -9,14 +9,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
 )
 
 // listProblems describes what is wrong: outages first, then reduced redundancy.
-func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
+func (r *Reporter) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
 	outages, risks := []admin.Problem{}, r.listAlarmProblems(state, types)
 	if len(state.Routing) == 0 {
 		outages = append(outages, admin.Problem{Description: fmt.Sprintf("the cluster is forming: %d of %d storage nodes have registered",
-			len(r.nodes.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
+			len(r.Nodes.ListHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
 	}
 	if state.IsIngesting {
 		outages = append(outages, describeIngestProblem(state))
@@ -25,11 +26,11 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 	outages = append(outages, r.listStallProblems(state, types)...)
 	for _, shard := range state.Shards {
 		addProblem := func(problems *[]admin.Problem, format string, arguments ...any) {
-			description := nameGroup(shard.ID) + " " + fmt.Sprintf(format, arguments...)
+			description := monitor.NameGroup(shard.ID) + " " + fmt.Sprintf(format, arguments...)
 			*problems = append(*problems, admin.Problem{Description: description, AffectedTypes: listAffectedTypes(state, types, shard.ID)})
 		}
-		observation := r.groups.observeShard(shard.ID)
-		if !observation.hasLeader() {
+		observation := r.Groups.ObserveShard(shard.ID)
+		if !observation.HasLeader() {
 			if lost := listNodesWithFormerDisks(state, shard); 2*len(lost) >= len(shard.ListVoters()) {
 				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or run `kshard recover`", lost)
 			} else if down := r.listUnavailableNodes(state, shard); 2*len(down) >= len(shard.ListVoters()) {
@@ -41,14 +42,14 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 			}
 			continue
 		}
-		if observation.usage.IsNearFull {
+		if observation.Usage.IsNearFull {
 			addProblem(&outages, "is nearly full and refuses growth; free disk space, or move keys to another shard")
 		}
-		if observation.isBackingOff(r.loop.GetTime()) {
-			addProblem(&risks, "failed a move: %v", observation.moveFailure)
+		if observation.IsBackingOff(r.Loop.GetTime()) {
+			addProblem(&risks, "failed a move: %v", observation.MoveFailure)
 		}
 		for _, replica := range shard.Replicas {
-			if problem := r.replicas.describeReplicaProblem(state, shard, replica); problem != "" {
+			if problem := r.Replicas.DescribeReplicaProblem(state, shard, replica); problem != "" {
 				addProblem(&risks, "%s", problem)
 			}
 		}
@@ -56,11 +57,11 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 	for _, node := range state.Nodes {
 		var problem admin.Problem
 		switch contact := r.Catalog.GetContact(node.ID); {
-		case !r.nodes.isLive(node.ID):
+		case !r.Nodes.IsLive(node.ID):
 			problem.Description = fmt.Sprintf("node %d %v has sent no heartbeat for %v", node.ID, node.Roles, contact.Silence.Round(time.Second))
 		case contact.Report.IsNearFull:
 			problem.Description = fmt.Sprintf("the disk of node %d is nearly full; free space on it, or drain the node", node.ID)
-		case r.nodes.isUnderDiskPressure(node):
+		case r.Nodes.IsUnderDiskPressure(node):
 			problem.IsAdvisory = true
 			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so any shard on it keeps less history; free space on it, or drain the node", node.ID)
 		default:
@@ -71,7 +72,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 	}
 	risks = append(risks, listSequencerProblems(state)...)
 	risks = append(risks, listDeletionProblems(state)...)
-	risks = append(risks, listBackupProblems(state, r.loop.GetWallTime())...)
+	risks = append(risks, listBackupProblems(state, r.Loop.GetWallTime())...)
 	risks = append(risks, r.listSpaceProblems(state)...)
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)
@@ -97,7 +98,7 @@ func listSequencerProblems(state *cluster.State) (problems []admin.Problem) {
 }
 
 func listHostedShards(state *cluster.State, node domain.NodeID) (hosted []domain.ShardID) {
-	for _, shard := range listDataShards(state) {
+	for _, shard := range state.ListDataShards() {
 		if shard.HasReplicaOn(node) {
 			hosted = append(hosted, shard.ID)
 		}
@@ -135,7 +136,18 @@ func listNodesWithFormerDisks(state *cluster.State, shard cluster.Shard) (nodes 
 }
 
 // listUnavailableNodes returns the nodes of shard that are down or have lost the disk of their replica.
-func (r *statusReporter) listUnavailableNodes(state *cluster.State, shard cluster.Shard) []domain.NodeID {
+func (r *Reporter) listUnavailableNodes(state *cluster.State, shard cluster.Shard) []domain.NodeID {
 	lost := listNodesWithFormerDisks(state, shard)
-	return slices.DeleteFunc(r.describeShard(shard).Replicas, func(id domain.NodeID) bool { return r.nodes.isLive(id) && !slices.Contains(lost, id) })
+	return slices.DeleteFunc(r.describeShard(shard).Replicas, func(id domain.NodeID) bool { return r.Nodes.IsLive(id) && !slices.Contains(lost, id) })
+}
+
+func listDeletionProblems(state *cluster.State) (problems []admin.Problem) {
+	for _, deletion := range state.Deletions {
+		if deletion.Phase == cluster.DeletionCommitted {
+			problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
+				"shards %v are deleting the range %v, whose requests wait until then; its last revision with all keys is %d",
+				deletion.PendingShards, deletion.Span, deletion.Revision)})
+		}
+	}
+	return problems
 }
