@@ -22,6 +22,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
@@ -150,7 +151,7 @@ func (c *testCluster) startService(node *testNode) *rafthost.Host {
 	view := newTestView()
 	revisions := sequencer.NewClient(node.Loop, view)
 	client := shardclient.New(node.Loop, view, revisions.GetKnownRevision)
-	node.service = NewService(node.Loop, host, view, revisions, client, Options{KeyPrefix: keyspace.DefaultPrefix, Cache: mvcc.NewCache(1<<20, 0)})
+	node.service = NewService(node.Loop, host, view, revisions, client, Options{KeyPrefix: keyspace.DefaultPrefix, Cache: versioncache.NewCache(1<<20, 0)})
 	return host
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 const detachedCacheBytes = 1 << 20
@@ -52,7 +53,7 @@ type DetachedMachine struct {
 func OpenDetachedMachine(db *engine.DB, seed []byte, options Options) (machine *DetachedMachine, err error) {
 	machine = &DetachedMachine{db: db}
 	machine.applier.store, err = mvcc.Open(db, mvcc.Options{
-		Layout: keyspace.Layout{Prefix: options.KeyPrefix}, Cache: mvcc.NewCache(detachedCacheBytes, 0), BlockKeyCount: options.BlockKeyCount,
+		Layout: keyspace.Layout{Prefix: options.KeyPrefix}, Cache: versioncache.NewCache(detachedCacheBytes, 0), BlockKeyCount: options.BlockKeyCount,
 	})
 	return machine, errors.Join(err, machine.applier.loadState(db, seed))
 }

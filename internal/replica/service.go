@@ -32,7 +32,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
-	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 const tickInterval = 100 * time.Millisecond
@@ -44,7 +44,7 @@ const KeyPrefixKey = "node/key-prefix"
 type Options struct {
 	// KeyPrefix is the cluster's key prefix. It must never change for a data directory.
 	KeyPrefix string
-	Cache     *mvcc.Cache
+	Cache     *versioncache.Cache
 	// ScanConcurrency bounds the node's concurrent scans and history reads. Zero means one.
 	ScanConcurrency int
 	// LoadConcurrency bounds the concurrent jobs that load Cache after a start, and LoadStepCount the steps of each. Zero

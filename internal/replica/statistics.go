@@ -5,14 +5,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
-	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 // Statistics are the gauges of a Service.
 type Statistics struct {
 	Rounds          RoundTimes
 	QueuedScanCount int
-	Cache           mvcc.CacheStatistics
+	Cache           versioncache.Statistics
 	Replicas        []ShardStatistics
 }
 

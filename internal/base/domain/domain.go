@@ -90,6 +90,14 @@ type KeyValue struct {
 // IsLive reports whether the version holds a value, as opposed to a tombstone or an absent key.
 func (kv *KeyValue) IsLive() bool { return kv.Version != 0 }
 
+// HideTombstone returns the version if it is live, and otherwise the zero value.
+func (kv KeyValue) HideTombstone() KeyValue {
+	if !kv.IsLive() {
+		return KeyValue{}
+	}
+	return kv
+}
+
 // Code implements codec.Coder.
 func (kv *KeyValue) Code(c *codec.Codec) {
 	c.CodeString(&kv.Key)

@@ -18,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/server/erasure"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
@@ -47,7 +48,7 @@ func (n *Node) startStorage() (err error) {
 	n.blockCache = engine.NewBlockCache(cmp.Or(n.options.BlockCacheBytes, defaultCacheBytes))
 	// The service also runs on a node that has lost the storage role, until its replicas have moved.
 	shardOptions := n.options.Shard
-	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
+	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, versioncache.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
 	n.service = replica.NewService(n.Loop, n.Host, n.View, n.Sequencer, n.Shards, shardOptions)
 	erasure.StartEraser(n.Loop, n.View, n.Host, n.service)
 	return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 var (
@@ -47,7 +48,7 @@ func openEmptyBenchmarkStore(b *testing.B) *benchmarkStore {
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
 	db, err := engine.Open(b.TempDir(), options, engine.NewPool(*benchmarkBufferSize<<20))
 	require.NoError(b, err)
-	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize<<20, 0)})
+	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: versioncache.NewCache(*benchmarkValueCacheSize<<20, 0)})
 	require.NoError(b, err)
 	s := &benchmarkStore{testStore: &testStore{Store: store, t: b}, random: rand.New(rand.NewPCG(1, 2))}
 	b.Cleanup(s.closeDatabase)
@@ -337,7 +338,7 @@ func BenchmarkClearDeadlines(b *testing.B) {
 // measureLoad reopens the store with an empty value cache, and loads that.
 func (s *benchmarkStore) measureLoad(b *testing.B) {
 	s.ReleaseCache()
-	store, err := Open(s.db, Options{Layout: s.layout, Cache: s.cache.cache})
+	store, err := Open(s.db, Options{Layout: s.layout, Cache: versioncache.NewCache(*benchmarkValueCacheSize<<20, 0)})
 	require.NoError(b, err)
 	s.Store = store
 	s.measurePhase(b, "loaded-row", len(s.keys), s.maintainCache)

@@ -6,7 +6,9 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 const (
@@ -14,12 +16,14 @@ const (
 	recentChangeCount = 16384
 	// A block is busy if it has more than busyFactor times the average of those changes per key.
 	busyFactor = 2
+	// A step of a load ends after the keys of loadedBlockCount full blocks.
+	loadedBlockCount = 2
 )
 
 // ErrAlteredCache is the result of a step of TakeCacheStep. It is no damage of the database.
 var ErrAlteredCache = errors.New("an entry of the cache does not match its checksum; check the machine's memory")
 
-// cacheLoad is the progress of the scan that makes a store's cacheTable complete. A scan costs a row less than a
+// cacheLoad is the progress of the scan that makes a store's cache complete. A scan costs a row less than a
 // tenth of what a point read does.
 type cacheLoad struct {
 	mutex sync.Mutex
@@ -37,6 +41,12 @@ func (s *Store) IsWarm() bool {
 	defer s.load.mutex.Unlock()
 	return s.load.isWarm
 }
+
+// IsResident reports whether the cache has the latest version of every key. It takes no lock.
+func (s *Store) IsResident() bool { return s.cache.IsResident() }
+
+// TouchKeys brings the cache entries of keys into the CPU caches. It changes no result and does no I/O.
+func (s *Store) TouchKeys(keys []string) { s.cache.TouchKeys(keys) }
 
 // HasPendingLoad reports whether the next step of TakeCacheStep continues a load. No other step is urgent.
 func (s *Store) HasPendingLoad() bool {
@@ -59,11 +69,11 @@ func (s *Store) TakeCacheStep() func() error {
 		l.pending, run = l.pending[:last], func() ([]keyspace.Span, error) { return s.loadSpan(span) }
 	case l.runningCount > 0 || l.hasFailed:
 		return nil
-	case s.cache.containsTable(func(t *cacheTable) bool { return t.hasAlteredEntry }):
+	case s.cache.HasAlteredEntry():
 		run = func() ([]keyspace.Span, error) { return nil, ErrAlteredCache }
-	case s.cache.containsTable((*cacheTable).needsLoad):
+	case s.cache.NeedsLoad():
 		run = s.planLoad
-	case s.cache.containsTable(func(t *cacheTable) bool { return len(t.clearedSpans) > 0 }):
+	case s.cache.NeedsSweep():
 		run = s.sweepCache
 	default:
 		return nil
@@ -83,19 +93,12 @@ func (s *Store) TakeCacheStep() func() error {
 
 func (s *Store) finishLoad() {
 	s.db.SetBulkReads(false)
-	s.cache.updateTables(func(t *cacheTable) { t.isComplete = !t.isClosed })
+	s.cache.FinishLoad()
 	s.load.isWarm = true
 }
 
-func (t *cacheTable) needsLoad() bool {
-	return !t.isClosed && (!t.isComplete || t.omitted.isSaturated())
-}
-
-// sweepCache takes one slab of each table. It holds some table's mutex throughout, so lookups hardly advance meanwhile.
 func (s *Store) sweepCache() ([]keyspace.Span, error) {
-	for _, table := range s.cache.tables {
-		table.sweepSlab()
-	}
+	s.cache.SweepSlabs()
 	return nil, nil
 }
 
@@ -110,10 +113,7 @@ func (s *Store) planLoad() (spans []keyspace.Span, err error) {
 	s.summaries.visitBlocks(func(span keyspace.Span, liveCount int64) {
 		blocks, keyCount = append(blocks, plannedBlock{span: span, keyCount: liveCount + 1}), keyCount+liveCount
 	})
-	// This must precede the views of all steps.
-	s.cache.updateTables(func(t *cacheTable) {
-		t.isComplete, t.omitted = false, omittedKeys{expectedCount: int(keyCount) / len(s.cache.tables)}
-	})
+	s.cache.StartLoad(int(keyCount))
 	err = s.visitRecentKeys(func(key []byte) {
 		blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].span.Start > string(key) })-1].changeCount++
 		changeCount++
@@ -154,4 +154,54 @@ func (s *Store) visitRecentKeys(visit func(key []byte)) (err error) {
 		}
 	}
 	return nil
+}
+
+// loadBuffers would otherwise be as much garbage as the entries of a step take.
+type loadBuffers struct {
+	batch  versioncache.LoadBatch
+	loader valueLoader
+}
+
+var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffers) }}
+
+// loadSpan passes the latest versions of the first keys of span to the cache, and returns the rest of span, if any.
+// It reads values only while the cache has capacity.
+func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err error) {
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	batch, loader := &buffers.batch, &buffers.loader
+	hasCapacity := batch.Reset(&s.cache)
+	v := view{db: s.db}
+	defer v.close(&err)
+	versions, err := v.openVersions(newSpanRange(tableVersions, span))
+	if err != nil {
+		return nil, err
+	}
+	s.db.SetBulkReads(hasCapacity)
+	for versions.First(); versions.Valid(); versions.NextPrefix() {
+		version, err := versions.readMetadata(versions.getUserKey())
+		if err != nil {
+			return nil, err
+		}
+		if batch.IsFull() || batch.GetLength() >= loadedBlockCount*s.blockKeyCount {
+			remaining = []keyspace.Span{{Start: version.Key, End: span.End}}
+			break
+		}
+		valueSize := versions.getValueSize()
+		if batch.AcceptsValue(&version, valueSize) {
+			if version.Value, _, err = loader.addValue(versions, batch.GetLength()); err != nil {
+				return nil, err
+			}
+		}
+		batch.AddVersion(&version, valueSize)
+	}
+	if err := versions.Error(); err != nil {
+		return nil, err
+	}
+	batch.AllocateEntries()
+	if err := loader.visitValues(func(index int, value []byte, _ domain.RequestID) { batch.SetValue(index, value) }); err != nil {
+		return nil, err
+	}
+	batch.Commit()
+	loadBufferPool.Put(buffers)
+	return remaining, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 // loadedStore remembers the latest value of each key that it has written.
@@ -25,7 +26,7 @@ func formatLoadedKey(index int) string { return fmt.Sprintf("/r/pods/a/%05d", in
 
 // openColdStore returns a store that has been reopened with keyCount keys.
 func openColdStore(t *testing.T, capacity int64, keyCount int) *loadedStore {
-	s := &loadedStore{testStore: newTestStore(t, 64, NewCache(capacity, 0)), expected: map[string][]byte{}}
+	s := &loadedStore{testStore: newTestStore(t, 64, versioncache.NewCache(capacity, 0)), expected: map[string][]byte{}}
 	t.Cleanup(s.closeDatabase)
 	for index := range keyCount {
 		s.writeKey(index, true)
@@ -98,7 +99,7 @@ func TestSmallCacheKeepsAnsweringForAbsentKeys(t *testing.T) {
 		s.writeKey(index, false)
 		s.writeKey(index+keyCount, true)
 	}
-	require.LessOrEqual(t, s.cache.cache.size.Load(), int64(capacity))
+	require.LessOrEqual(t, s.options.Cache.GetStatistics().Size, int64(capacity))
 	require.Less(t, s.countHits(5*keyCount, 6*keyCount), keyCount/2)
 	require.Greater(t, s.countHits(6*keyCount, 7*keyCount), keyCount*98/100)
 }
@@ -133,7 +134,7 @@ func TestLoadBesideWritesAndReadsCachesNoSupersededVersion(t *testing.T) {
 }
 
 func TestRecentHistoryIsCached(t *testing.T) {
-	s, key := newTestStore(t, 0, NewCache(1<<20, 0)), formatLoadedKey(0)
+	s, key := newTestStore(t, 0, versioncache.NewCache(1<<20, 0)), formatLoadedKey(0)
 	defer s.closeDatabase()
 	values := [][]byte{{1}, {2}, nil, {4}}
 	for index, value := range values {

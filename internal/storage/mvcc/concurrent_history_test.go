@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 const plannedKeyCount = 120
@@ -74,7 +75,7 @@ func TestConcurrentReadsOfHistoryAreExactWhileTheCacheLoadsAndEvicts(t *testing.
 	const batchSize, batchesPerStart, startCount, retainedCount = 4, 60, 8, 200
 	for _, capacity := range []int64{8 << 10, 64 << 10, 4 << 20} {
 		history := planHistory(rand.New(rand.NewPCG(1, uint64(capacity))), batchSize*batchesPerStart*startCount)
-		s := newTestStore(t, 8, NewCache(capacity, 0))
+		s := newTestStore(t, 8, versioncache.NewCache(capacity, 0))
 		var committed atomic.Int64
 		commitBatch := func() {
 			s.runWriter(func(w *Writer) (err error) {

@@ -39,13 +39,13 @@ func (r *eventReader) addEvent(c change) (size int, err error) {
 func (r *eventReader) readVersions(c change, event *domain.Event) (err error) {
 	hasCurrent, hasPrevious := c.isTombstone, c.isCreation || r.omitsPrevious
 	// The cache may report a key as absent whose versions have been discarded since versions was opened.
-	cached := r.store.cache.newKey(c.key)
+	cached := r.store.cache.NewKey(c.key)
 	if !hasCurrent {
-		event.Current, _ = cached.getVersion(c.revision, false)
+		event.Current, _ = cached.GetVersion(c.revision, false)
 		hasCurrent = event.Current.IsLive()
 	}
 	if !hasPrevious {
-		event.Previous, _ = cached.getVersion(c.revision-1, false)
+		event.Previous, _ = cached.GetVersion(c.revision-1, false)
 		hasPrevious = event.Previous.IsLive()
 	}
 	if hasCurrent && hasPrevious {

@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 func TestFormats(t *testing.T) {
@@ -25,7 +26,7 @@ func TestFormats(t *testing.T) {
 
 func TestFormatsOfTheTables(t *testing.T) {
 	const changesPerSegment, printedRecordCount = 4096, 6
-	s := newTestStore(t, 0, NewCache(1<<20, 0))
+	s := newTestStore(t, 0, versioncache.NewCache(1<<20, 0))
 	defer s.closeDatabase()
 	imported := newPut("/r/configmaps/a/\x00\x01", 300, []byte("imported"), domain.KeyValue{})
 	imported.Lease, imported.Deadline = 77, time.Hour

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 var testLayout = keyspace.Layout{Prefix: "/r"}
@@ -31,7 +32,7 @@ type testStore struct {
 	tracksUntypedKeys bool
 }
 
-func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStore {
+func newTestStore(t require.TestingT, blockKeyCount int, cache *versioncache.Cache) *testStore {
 	s := &testStore{t: t, fs: vfs.NewMem(), options: Options{Layout: testLayout, Cache: cache, BlockKeyCount: blockKeyCount}}
 	s.openDatabase()
 	return s

@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 	"github.com/rovana-cloud/kshard/internal/storage/objectindex"
 )
 
@@ -272,7 +273,7 @@ func TestIndexedListEqualsFilteredHistory(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &indexModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: map[string][]domain.KeyValue{}}
-			m.replicas = [2]*testStore{newTestStore(t, 8, NewCache(1<<20, 0)), newTestStore(t, 8, nil)}
+			m.replicas = [2]*testStore{newTestStore(t, 8, versioncache.NewCache(1<<20, 0)), newTestStore(t, 8, nil)}
 			for step := range 600 {
 				if m.runStep(); step%20 == 0 {
 					require.Equal(t, m.replicas[0].dumpRecords(indexRecords), m.replicas[1].dumpRecords(indexRecords), "index records after step %d", step)

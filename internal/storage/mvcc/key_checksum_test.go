@@ -11,12 +11,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 const checkedKey = "/r/pods/a/k"
 
 // newCheckedStore has a put at revision 1000, and at 2000 one of value or, if that is nil, a tombstone.
-func newCheckedStore(t *testing.T, cache *Cache, value []byte) *testStore {
+func newCheckedStore(t *testing.T, cache *versioncache.Cache, value []byte) *testStore {
 	s := newTestStore(t, 0, cache)
 	t.Cleanup(s.closeDatabase)
 	s.addsKeyChecksums = true
@@ -49,48 +50,6 @@ func TestFlippedBitInARecordKeyFailsTheScan(t *testing.T) {
 			batch.Delete(altered)
 			require.NoError(t, batch.Commit())
 			require.NoError(t, batch.Close())
-		}
-	}
-}
-
-func TestFlippedBitInACacheEntryChangesNoResult(t *testing.T) {
-	for offset := offsetChecksum; offset < entryHeaderSize+len(checkedKey); offset++ {
-		s := newCheckedStore(t, NewCache(1<<20, 0), []byte("second"))
-		expected := map[domain.Revision]domain.KeyValue{}
-		for _, revision := range []domain.Revision{1000, 2000} {
-			version, isCached := s.GetCached(checkedKey, revision)
-			require.True(t, isCached)
-			version.Value = bytes.Clone(version.Value)
-			expected[revision] = version
-		}
-		k := s.cache.newKey(checkedKey)
-		_, entry := k.table.findEntry(k)
-		entry[offset] ^= 1
-		for revision, version := range expected {
-			actual, err := s.Get(checkedKey, revision)
-			require.NoError(t, err)
-			require.Equal(t, version, actual, "offset %d", offset)
-		}
-		require.ErrorIs(t, s.TakeCacheStep()(), ErrAlteredCache)
-	}
-}
-
-func TestFlippedBitInAnIndexSlotChangesNoResult(t *testing.T) {
-	for _, isResized := range []bool{false, true} {
-		for bit := range 8 * indexSlotSize {
-			s := newCheckedStore(t, NewCache(1<<20, 0), []byte("second"))
-			k := s.cache.newKey(checkedKey)
-			stripe, mask := k.table.getStripe(k), uint64(1)<<bit
-			index, _ := k.table.findEntry(k)
-			stripe.slots[index].tag ^= uint32(mask)
-			stripe.slots[index].location ^= cacheLocation(mask >> 32)
-			if isResized {
-				k.table.indexSize += stripe.resizeSlots(64)
-			}
-			actual, err := s.Get(checkedKey, 2000)
-			require.NoError(t, err)
-			require.Equal(t, "second", string(actual.Value), "bit %d", bit)
-			require.ErrorIs(t, s.TakeCacheStep()(), ErrAlteredCache)
 		}
 	}
 }

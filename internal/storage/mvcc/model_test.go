@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 // modelShard is two replicas and the full history of the keys that they hold. Only the first
@@ -35,7 +36,7 @@ func (m *modelShard) getVersion(key string, revision domain.Revision) (result do
 			result = version.KeyValue
 		}
 	}
-	return hideTombstone(result)
+	return result.HideTombstone()
 }
 
 func (m *modelShard) listLive(span keyspace.Span, revision domain.Revision) (live []domain.KeyValue) {
@@ -415,7 +416,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		require.NoError(t, seed.Value.Set("1"))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		m, cache := &model{}, NewCache(rapid.SampledFrom([]int64{4 << 10, 16 << 10, 1 << 20}).Draw(t, "cacheSize"), 0)
+		m, cache := &model{}, versioncache.NewCache(rapid.SampledFrom([]int64{4 << 10, 16 << 10, 1 << 20}).Draw(t, "cacheSize"), 0)
 		m.polledSpans = rapid.SliceOfN(spanGenerator, 3, 3).Draw(t, "polledSpans")
 		blockKeyCount := rapid.SampledFrom([]int{1, 2, 5, 16, 100}).Draw(t, "blockKeyCount")
 		for index := range m.shards {

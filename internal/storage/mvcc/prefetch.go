@@ -19,7 +19,7 @@ func (s *Store) Prefetch(keys []string) {
 		return
 	}
 	misses := slices.DeleteFunc(keys, func(key string) bool {
-		_, isCached := s.cache.newKey(key).getVersion(maxRevision, false)
+		_, isCached := s.cache.NewKey(key).GetVersion(maxRevision, false)
 		return isCached
 	})
 	concurrency := min(len(misses)/minPrefetchCount, maxPrefetchConcurrency)

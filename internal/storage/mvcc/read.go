@@ -28,16 +28,9 @@ func getByteLimit(maxBytes int64) int {
 	return int(min(maxBytes, wire.MaxPageBytes))
 }
 
-func hideTombstone(version domain.KeyValue) domain.KeyValue {
-	if !version.IsLive() {
-		return domain.KeyValue{}
-	}
-	return version
-}
-
 // GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
 func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue, bool) {
-	version, isFound := s.cache.newKey(key).getVersion(revision, true)
+	version, isFound := s.cache.NewKey(key).GetVersion(revision, true)
 	return version, isFound && revision >= s.GetKeyCompactRevision(key)
 }
 
@@ -46,7 +39,7 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 	if version, isCached := s.GetCached(key, revision); isCached {
 		return version, nil
 	}
-	epoch, isLatest := s.cache.newKey(key).beginFill()
+	epoch, isLatest := s.cache.NewKey(key).BeginFill()
 	s.missCount.Add(1)
 	iterator, err := s.db.NewIter(&pointOptions)
 	if err != nil {
@@ -74,15 +67,15 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 			return result, err
 		}
 	}
-	if !isLatest || !s.cache.newKey(key).fillVersion(&version.KeyValue, epoch) {
+	if !isLatest || !s.cache.NewKey(key).FillVersion(&version.KeyValue, epoch) {
 		version.Value = bytes.Clone(version.Value)
 	}
-	return hideTombstone(version.KeyValue), nil
+	return version.HideTombstone(), nil
 }
 
 // peekValue returns the value of the live version of key at modRevision, if that is cached. It does not count as a
 // use, so a scan keeps nothing in the cache.
 func (s *Store) peekValue(key string, modRevision domain.Revision) (value []byte, isFound bool) {
-	version, _ := s.cache.newKey(key).getVersion(modRevision, false)
+	version, _ := s.cache.NewKey(key).GetVersion(modRevision, false)
 	return version.Value, version.ModRevision == modRevision
 }

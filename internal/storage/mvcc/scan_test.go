@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 // historyWriter appends changes at consecutive revisions.
@@ -125,7 +126,7 @@ func BenchmarkSplitOfManyVersions(b *testing.B) {
 		b.Run(fmt.Sprint("recreated=", isRecreated), func(b *testing.B) {
 			for range b.N {
 				b.StopTimer()
-				h := &historyWriter{testStore: newTestStore(b, 0, NewCache(1<<20, 0))}
+				h := &historyWriter{testStore: newTestStore(b, 0, versioncache.NewCache(1<<20, 0))}
 				h.countsRecreations = true
 				b.Cleanup(h.closeDatabase)
 				h.writeChanges(versionCount, func(position int) (int, bool) { return position % keyCount, !isRecreated || position/keyCount%2 == 0 })

@@ -42,6 +42,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 	"github.com/rovana-cloud/kshard/internal/storage/objectindex"
 )
 
@@ -56,7 +57,7 @@ type Options struct {
 	// change during the life of a database.
 	Layout keyspace.Layout
 	// Cache may be nil, which disables caching. See Store.TakeCacheStep and Store.ReleaseCache.
-	Cache *Cache
+	Cache *versioncache.Cache
 	// BlockKeyCount is the number of stored keys above which a block splits, and the number of
 	// changes in a segment of the change log. Zero selects the default.
 	BlockKeyCount int
@@ -66,7 +67,7 @@ type Options struct {
 type Store struct {
 	db            *engine.DB
 	layout        keyspace.Layout
-	cache         cachePartitions
+	cache         versioncache.Partitions
 	load          cacheLoad
 	blockKeyCount int
 
@@ -112,8 +113,8 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.edges.Store(&edgeCounts{})
 	s.summaries.publishBlocks(&s.blocks)
-	s.cache = cmp.Or(options.Cache, &Cache{}).addPartitions()
-	db.SetBulkReads(s.cache.cache.hasCapacity())
+	s.cache = cmp.Or(options.Cache, &versioncache.Cache{}).AddPartitions()
+	db.SetBulkReads(s.cache.HasCapacity())
 	if failpoint.IsEnabled("cache-answers-absence-before-its-load") {
 		s.finishLoad()
 	}
@@ -124,11 +125,7 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 }
 
 // ReleaseCache returns the store's memory to its Cache. The store remains usable without it.
-func (s *Store) ReleaseCache() {
-	for _, table := range s.cache.tables {
-		table.cache.removeTable(table)
-	}
-}
+func (s *Store) ReleaseCache() { s.cache.Release() }
 
 func (s *Store) loadMetadata() (err error) {
 	v := view{db: s.db}

@@ -16,10 +16,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 func openTestStore(t *testing.T, blockKeyCount int) *testStore {
-	s := newTestStore(t, blockKeyCount, NewCache(64<<10, 0))
+	s := newTestStore(t, blockKeyCount, versioncache.NewCache(64<<10, 0))
 	t.Cleanup(s.closeDatabase)
 	return s
 }

@@ -29,4 +29,4 @@ func VerifyRecord(verifier *payload.Verifier, recordKey, recordValue []byte) err
 func EncodeRecordKey(version *domain.KeyValue) []byte { return appendRecordKey(nil, version) }
 
 // EvictKey removes key from the cache. It is safe on any goroutine.
-func (s *Store) EvictKey(key string) { s.cache.newKey(key).evictKey() }
+func (s *Store) EvictKey(key string) { s.cache.NewKey(key).EvictKey() }

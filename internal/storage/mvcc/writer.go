@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 var errUncommitted = errors.New("an earlier MVCC writer changed the store without committing; reopen the store")
@@ -139,7 +140,7 @@ func (w *Writer) findLatest(key string, canUseCache bool) (latest latestVersion,
 		return latestVersion{version, len(version.Value)}, nil, nil
 	}
 	if canUseCache {
-		if version, isFound := w.store.cache.newKey(key).getVersion(maxRevision, false); isFound {
+		if version, isFound := w.store.cache.NewKey(key).GetVersion(maxRevision, false); isFound {
 			return latestVersion{version, len(version.Value)}, nil, nil
 		}
 		w.store.missCount.Add(1)
@@ -155,7 +156,7 @@ func (w *Writer) findLatest(key string, canUseCache bool) (latest latestVersion,
 
 // selectValue returns a result of findLatest, with its value if needsValue selects that, or zero for a tombstone.
 func selectValue(latest *latestVersion, stored *versionIterator, needsValue ValueSelector) (domain.KeyValue, error) {
-	metadata := hideTombstone(latest.KeyValue)
+	metadata := latest.HideTombstone()
 	if metadata.Value = nil; !needsValue(metadata, latest.valueSize) || !metadata.IsLive() {
 		return metadata, nil
 	}
@@ -203,7 +204,7 @@ func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) 
 		return w.err
 	}
 	w.hasLookup = false
-	latest := hideTombstone(w.lookup.KeyValue).ModRevision
+	latest := w.lookup.HideTombstone().ModRevision
 	if previous.ModRevision != latest {
 		return w.finishCall(fmt.Errorf("append key %q: previous has revision %d, but the latest version has %d",
 			version.Key, previous.ModRevision, latest))
@@ -289,7 +290,7 @@ func (w *Writer) Commit() error {
 
 func (w *Writer) updateCache() {
 	if s := w.store; w.clearedSpan != nil && !failpoint.IsEnabled("cache-keeps-cleared-span") {
-		s.cache.invalidateSpan(*w.clearedSpan)
+		s.cache.InvalidateSpan(*w.clearedSpan)
 	}
 	for index := range w.pending {
 		version := &w.pending[index].KeyValue
@@ -297,14 +298,14 @@ func (w *Writer) updateCache() {
 		if isLatest {
 			delete(w.latest, version.Key)
 		}
-		switch cached := w.store.cache.newKey(version.Key); {
+		switch cached := w.store.cache.NewKey(version.Key); {
 		case !w.isImport:
-			cached.setVersion(version, writeNext)
+			cached.SetVersion(version, versioncache.WriteNext)
 		case !isLatest:
-		case version.ModRevision > w.recentAfter || cached.table.cache.hasCapacity():
-			cached.setVersion(version, writeLatest)
+		case version.ModRevision > w.recentAfter || w.store.cache.HasCapacity():
+			cached.SetVersion(version, versioncache.WriteLatest)
 		default: // A bulk copy must not evict the keys that are in use.
-			cached.setVersion(version, writeOmitted)
+			cached.SetVersion(version, versioncache.WriteOmitted)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
 )
 
 type writer interface {
@@ -52,7 +53,7 @@ func openStore(name, directory string) (store, error) {
 		if err != nil {
 			return nil, err
 		}
-		opened, err := mvcc.Open(db, mvcc.Options{Layout: layout, Cache: mvcc.NewCache(*valueCacheMiB<<20, 0)})
+		opened, err := mvcc.Open(db, mvcc.Options{Layout: layout, Cache: versioncache.NewCache(*valueCacheMiB<<20, 0)})
 		return pebbleStore{opened, db}, err
 	case "badger":
 		db, err := badger.OpenManaged(badger.DefaultOptions(directory).WithLogger(nil).WithValueThreshold(128).WithDetectConflicts(false).

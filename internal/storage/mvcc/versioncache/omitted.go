@@ -1,4 +1,4 @@
-package mvcc
+package versioncache
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"

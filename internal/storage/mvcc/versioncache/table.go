@@ -1,4 +1,4 @@
-package mvcc
+package versioncache
 
 import (
 	"slices"
@@ -45,20 +45,20 @@ type cacheContents struct {
 	stripes      [stripeCount]indexStripe
 }
 
-// cacheEpoch is the removalCount of a table before a view of the database was opened. A version from that view is
+// Epoch is the removalCount of a table before a view of the database was opened. A version from that view is
 // still the latest if its key has neither an entry nor lost one since.
-type cacheEpoch uint64
+type Epoch uint64
 
-// cacheKey is a key with its hash and its table.
-type cacheKey struct {
+// Key is a key with its hash and its table.
+type Key struct {
 	table *cacheTable
 	key   string
 	hash  uint64
 }
 
-func (t *cacheTable) newKey(key string) cacheKey { return cacheKey{t, key, t.cache.hashKey(key)} }
+func (t *cacheTable) newKey(key string) Key { return Key{t, key, t.cache.hashKey(key)} }
 
-func (t *cacheTable) getStripe(k cacheKey) *indexStripe { return &t.stripes[k.hash>>24%stripeCount] }
+func (t *cacheTable) getStripe(k Key) *indexStripe { return &t.stripes[k.hash>>24%stripeCount] }
 
 // publishAndUnlock ends a critical section that may have changed the size.
 func (t *cacheTable) publishAndUnlock() {
@@ -89,7 +89,7 @@ func (t *cacheTable) finishInsertion() {
 }
 
 // findEntry returns the slot and the entry of k, or nil. It removes a void entry.
-func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
+func (t *cacheTable) findEntry(k Key) (slot int, entry cacheEntry) {
 	if t.hasAlteredEntry {
 		return -1, nil // The index may refer to removed slabs.
 	}
@@ -125,18 +125,18 @@ func (t *cacheTable) deleteSlot(stripe *indexStripe, slot int) {
 	t.entryCount--
 }
 
-func (t *cacheTable) addSlot(k cacheKey, location cacheLocation) {
+func (t *cacheTable) addSlot(k Key, location cacheLocation) {
 	t.indexSize += t.getStripe(k).addSlot(newIndexSlot(k.hash, location))
 	t.entryCount++
 }
 
 // provesAbsence reports whether k is not live if it has no entry.
-func (t *cacheTable) provesAbsence(k cacheKey) bool {
+func (t *cacheTable) provesAbsence(k Key) bool {
 	return t.isComplete && !t.hasAlteredEntry && !t.omitted.mayContainHash(k.hash)
 }
 
-// getVersion returns key as of revision, or zero if it is absent or deleted. isUse protects the key from the next eviction.
-func (k cacheKey) getVersion(revision domain.Revision, isUse bool) (version domain.KeyValue, isFound bool) {
+// GetVersion returns key as of revision, or zero if it is absent or deleted. isUse protects the key from the next eviction.
+func (k Key) GetVersion(revision domain.Revision, isUse bool) (version domain.KeyValue, isFound bool) {
 	t := k.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -149,42 +149,42 @@ func (k cacheKey) getVersion(revision domain.Revision, isUse bool) (version doma
 	}
 	for depth := 0; entry != nil && depth < maxHistoryDepth && (depth == 0 || t.verifyEntry(entry)); depth++ {
 		if entry.readField(offsetModRevision) <= int64(revision) {
-			return hideTombstone(entry.decodeVersion(k.key)), true
+			return entry.decodeVersion(k.key).HideTombstone(), true
 		}
 		entry = t.slabs.followLink(entry.getPrevious())
 	}
 	return version, false
 }
 
-// beginFill returns the argument of fillVersion, and whether key has no entry.
-func (k cacheKey) beginFill() (epoch cacheEpoch, isNeeded bool) {
+// BeginFill returns the argument of FillVersion, and whether key has no entry.
+func (k Key) BeginFill() (epoch Epoch, isNeeded bool) {
 	t := k.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, entry := t.findEntry(k)
-	return cacheEpoch(t.removalCount), entry == nil
+	return Epoch(t.removalCount), entry == nil
 }
 
-// writeMode says how a table records a version.
-type writeMode int
+// WriteMode says how a table records a version.
+type WriteMode int
 
 const (
-	// writeNext is for the immediate successor of the last version that the table has been given.
-	writeNext writeMode = iota
-	// writeLatest is for a version whose predecessors have been skipped.
-	writeLatest
-	// writeOmitted leaves the key without an entry.
-	writeOmitted
+	// WriteNext is for the immediate successor of the last version that the table has been given.
+	WriteNext WriteMode = iota
+	// WriteLatest is for a version whose predecessors have been skipped.
+	WriteLatest
+	// WriteOmitted leaves the key without an entry.
+	WriteOmitted
 )
 
-// setVersion records a committed write.
-func (k cacheKey) setVersion(version *domain.KeyValue, mode writeMode) {
+// SetVersion records a committed write.
+func (k Key) SetVersion(version *domain.KeyValue, mode WriteMode) {
 	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
 	stripe := t.getStripe(k)
 	slot, previous := t.findEntry(k)
-	if mode == writeOmitted || !t.canStore(k, version) {
+	if mode == WriteOmitted || !t.canStore(k, version) {
 		if previous != nil {
 			t.deleteSlot(stripe, slot)
 		}
@@ -197,16 +197,16 @@ func (k cacheKey) setVersion(version *domain.KeyValue, mode writeMode) {
 		return
 	}
 	// A reader may have filled in this version, or a later one of the same commit.
-	if mode == writeNext && previous.readField(offsetModRevision) < int64(version.ModRevision) {
+	if mode == WriteNext && previous.readField(offsetModRevision) < int64(version.ModRevision) {
 		t.slabs.getEntry(location).setPrevious(t.slabs.newLink(stripe.slots[slot].location))
 	}
 	t.slabs.supersedeEntry(stripe.slots[slot].location)
 	stripe.slots[slot] = newIndexSlot(k.hash, location)
 }
 
-// fillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have
+// FillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have
 // superseded it. It reports whether it did, and then points version.Value at the cached copy.
-func (k cacheKey) fillVersion(version *domain.KeyValue, epoch cacheEpoch) bool {
+func (k Key) FillVersion(version *domain.KeyValue, epoch Epoch) bool {
 	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
@@ -219,8 +219,8 @@ func (k cacheKey) fillVersion(version *domain.KeyValue, epoch cacheEpoch) bool {
 	return true
 }
 
-// evictKey makes the next lookup of key miss, if key has an entry.
-func (k cacheKey) evictKey() {
+// EvictKey makes the next lookup of key miss, if key has an entry.
+func (k Key) EvictKey() {
 	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
@@ -229,25 +229,25 @@ func (k cacheKey) evictKey() {
 	}
 }
 
-func (t *cacheTable) evictEntry(k cacheKey, slot int, entry cacheEntry) {
+func (t *cacheTable) evictEntry(k Key, slot int, entry cacheEntry) {
 	version := entry.decodeVersion(k.key)
 	t.deleteSlot(t.getStripe(k), slot)
 	t.recordRemoval(k, &version)
 }
 
-func (t *cacheTable) hasRemovalSince(k cacheKey, epoch cacheEpoch) bool {
+func (t *cacheTable) hasRemovalSince(k Key, epoch Epoch) bool {
 	return t.getStripe(k).lastRemoval > uint64(epoch)
 }
 
 // recordRemoval must follow each event that leaves k, whose latest version is given, without an entry.
-func (t *cacheTable) recordRemoval(k cacheKey, version *domain.KeyValue) {
+func (t *cacheTable) recordRemoval(k Key, version *domain.KeyValue) {
 	t.removalCount++
 	t.getStripe(k).lastRemoval = t.removalCount
 	t.omitVersion(k, version)
 }
 
 // omitVersion keeps the answers for k right although version has no entry.
-func (t *cacheTable) omitVersion(k cacheKey, version *domain.KeyValue) {
+func (t *cacheTable) omitVersion(k Key, version *domain.KeyValue) {
 	if stripe := t.getStripe(k); !version.IsLive() {
 		stripe.lastDeletion = max(stripe.lastDeletion, version.ModRevision)
 	} else if !t.isClosed {
@@ -257,16 +257,16 @@ func (t *cacheTable) omitVersion(k cacheKey, version *domain.KeyValue) {
 
 func (t *cacheTable) canAddSlab() bool { return !t.isClosed && !t.hasAlteredEntry && !t.slabs.isFull() }
 
-func (t *cacheTable) canStore(k cacheKey, version *domain.KeyValue) bool {
+func (t *cacheTable) canStore(k Key, version *domain.KeyValue) bool {
 	return t.canAddSlab() && t.cache.canHoldEntry(computeEntrySize(len(k.key), len(version.Value)))
 }
 
 // shouldStore excludes a tombstone that no lookup of the latest version needs.
-func (t *cacheTable) shouldStore(k cacheKey, version *domain.KeyValue) bool {
+func (t *cacheTable) shouldStore(k Key, version *domain.KeyValue) bool {
 	return (version.IsLive() || !t.provesAbsence(k)) && t.canStore(k, version)
 }
 
-func (t *cacheTable) appendEntry(k cacheKey, version *domain.KeyValue) cacheLocation {
+func (t *cacheTable) appendEntry(k Key, version *domain.KeyValue) cacheLocation {
 	location := t.allocateEntry(streamWritten, computeEntrySize(len(k.key), len(version.Value)))
 	t.slabs.getEntry(location).encodeVersion(k.key, version)
 	return location

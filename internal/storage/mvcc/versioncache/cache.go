@@ -1,4 +1,9 @@
-package mvcc
+// Package versioncache keeps the latest versions of keys in memory, for the stores of package mvcc on one node.
+//
+// A store tells its Partitions of every committed write. A lookup therefore returns the right version or misses, and
+// after a load it also answers for absent keys. Entries lie in slabs without pointers, which the garbage collector
+// does not scan, and each has a checksum. All exported types but LoadBatch are safe for concurrent use.
+package versioncache
 
 import (
 	"slices"
@@ -36,10 +41,10 @@ type Cache struct {
 	tableCount atomic.Int64
 }
 
-// CacheStatistics are the gauges of a Cache, in bytes.
-type CacheStatistics struct {
-	// CurrentSize omits the superseded versions.
-	Capacity, CurrentSize int64
+// Statistics are the gauges of a Cache, in bytes.
+type Statistics struct {
+	// CurrentSize is Size without the superseded versions.
+	Capacity, Size, CurrentSize int64
 }
 
 // NewCache returns a cache that holds at most about capacity bytes. seed keys its hash function.
@@ -49,8 +54,8 @@ func NewCache(capacity int64, seed uint64) *Cache {
 }
 
 // GetStatistics returns the current gauges.
-func (c *Cache) GetStatistics() CacheStatistics {
-	return CacheStatistics{c.capacity, c.currentSize.Load()}
+func (c *Cache) GetStatistics() Statistics {
+	return Statistics{c.capacity, c.size.Load(), c.currentSize.Load()}
 }
 
 func (c *Cache) hashKey(key string) uint64 {

@@ -1,4 +1,4 @@
-package mvcc
+package versioncache
 
 import (
 	"slices"
@@ -65,7 +65,7 @@ func (t *cacheTable) removeSlab(slab uint32, selectEntry func(cacheEntry) (state
 	})
 }
 
-// invalidateSpan records that the store has no version in span any more.
+// InvalidateSpan records that the store has no version in span any more.
 func (t *cacheTable) invalidateSpan(span keyspace.Span) {
 	t.clearedSpans, t.clearCount, t.slabs.open = append(t.clearedSpans, span), t.clearCount+1, [streamCount]uint32{}
 	t.removalCount++

@@ -1,8 +1,9 @@
-package mvcc
+package versioncache
 
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
+const maxRevision = domain.Revision(math.MaxInt64)
+
 // newCompleteTable returns the table of an empty store.
 func newCompleteTable(cache *Cache) *cacheTable {
 	table := cache.addTable()
@@ -20,7 +23,7 @@ func newCompleteTable(cache *Cache) *cacheTable {
 }
 
 func (t *cacheTable) putValue(key string, size int) {
-	t.newKey(key).setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, writeNext)
+	t.newKey(key).SetVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, WriteNext)
 }
 
 func (t *cacheTable) putValues(prefix string, count int) {
@@ -31,7 +34,7 @@ func (t *cacheTable) putValues(prefix string, count int) {
 
 func (t *cacheTable) countCachedValues(prefix string, count int) (cachedCount int) {
 	for index := range count {
-		if version, isFound := t.newKey(fmt.Sprint(prefix, index)).getVersion(maxRevision, false); isFound && version.IsLive() {
+		if version, isFound := t.newKey(fmt.Sprint(prefix, index)).GetVersion(maxRevision, false); isFound && version.IsLive() {
 			cachedCount++
 		}
 	}
@@ -43,18 +46,18 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 	cache := NewCache(capacity, 0)
 	tables := [...]*cacheTable{cache.addTable(), cache.addTable()}
 	hot := domain.KeyValue{Key: "hot", Value: []byte("value"), ModRevision: 1, CreateRevision: 1, Version: 1, Lease: -2, Deadline: 3}
-	tables[0].newKey(hot.Key).setVersion(&hot, writeNext)
-	first, _ := tables[0].newKey(hot.Key).getVersion(maxRevision, true)
+	tables[0].newKey(hot.Key).SetVersion(&hot, WriteNext)
+	first, _ := tables[0].newKey(hot.Key).GetVersion(maxRevision, true)
 	for index := range 20_000 {
 		tables[index%2].putValue(fmt.Sprint(index), index%300)
-		actual, _ := tables[0].newKey(hot.Key).getVersion(maxRevision, true)
+		actual, _ := tables[0].newKey(hot.Key).GetVersion(maxRevision, true)
 		require.Equal(t, hot, actual)
 		require.LessOrEqual(t, cache.size.Load(), int64(capacity))
 	}
 	require.Equal(t, hot, first, "an evicted value must not change")
-	_, isFound := tables[0].newKey("0").getVersion(maxRevision, true)
+	_, isFound := tables[0].newKey("0").GetVersion(maxRevision, true)
 	require.False(t, isFound)
-	_, isFound = tables[1].newKey(hot.Key).getVersion(maxRevision, true)
+	_, isFound = tables[1].newKey(hot.Key).GetVersion(maxRevision, true)
 	require.False(t, isFound)
 	for _, table := range tables {
 		cache.removeTable(table)
@@ -65,16 +68,16 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 }
 
 func TestCacheRefusesFillAfterWrite(t *testing.T) {
-	for _, mode := range []writeMode{writeOmitted, writeNext} {
+	for _, mode := range []WriteMode{WriteOmitted, WriteNext} {
 		table := NewCache(64<<10, 0).addTable()
-		epoch, _ := table.newKey("k").beginFill()
-		table.newKey("k").setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, mode)
-		require.False(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
-		table.newKey("k").evictKey()
-		require.False(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
-		epoch, isNeeded := table.newKey("k").beginFill()
+		epoch, _ := table.newKey("k").BeginFill()
+		table.newKey("k").SetVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, mode)
+		require.False(t, table.newKey("k").FillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
+		table.newKey("k").EvictKey()
+		require.False(t, table.newKey("k").FillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
+		epoch, isNeeded := table.newKey("k").BeginFill()
 		require.True(t, isNeeded)
-		require.True(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 2}, epoch))
+		require.True(t, table.newKey("k").FillVersion(&domain.KeyValue{ModRevision: 2}, epoch))
 	}
 }
 
@@ -82,9 +85,9 @@ func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
 	table := newCompleteTable(NewCache(64<<10, 0))
 	table.putValue("k", 1)
 	table.putValue("k", 64<<10)
-	_, isFound := table.newKey("k").getVersion(maxRevision, true)
+	_, isFound := table.newKey("k").GetVersion(maxRevision, true)
 	require.False(t, isFound)
-	_, isFound = table.newKey("absent").getVersion(maxRevision, true)
+	_, isFound = table.newKey("absent").GetVersion(maxRevision, true)
 	require.True(t, isFound)
 }
 
@@ -122,22 +125,22 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 				var expected domain.KeyValue
 				for _, version := range histories[key] {
 					if version.ModRevision <= readRevision {
-						expected = hideTombstone(version)
+						expected = version.HideTombstone()
 					}
 				}
-				if version, isFound := table.newKey(key).getVersion(readRevision, true); isFound {
+				if version, isFound := table.newKey(key).GetVersion(readRevision, true); isFound {
 					require.Equal(t, expected, version)
 				}
 			}
 			version := domain.KeyValue{Key: key, ModRevision: revision}
 			if random.IntN(3) > 0 {
-				version = newPut(key, revision, bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000))), version).KeyValue
+				version.Value, version.CreateRevision, version.Version = bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000))), revision, 1
 			}
 			histories[key] = append(histories[key], version)
 			if random.IntN(100) > 0 {
-				table.newKey(version.Key).setVersion(&version, writeNext)
+				table.newKey(version.Key).SetVersion(&version, WriteNext)
 			} else {
-				table.newKey(version.Key).setVersion(&version, writeOmitted)
+				table.newKey(version.Key).SetVersion(&version, WriteOmitted)
 			}
 		}
 		table.invalidateSpan(keyspace.Span{})
@@ -151,14 +154,16 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 }
 
 func TestVoidEntriesGoBeforeOlderCurrentOnes(t *testing.T) {
-	s := newTestStore(t, 0, NewCache(8<<20, 0))
-	defer s.closeDatabase()
+	p := NewCache(8<<20, 0).AddPartitions()
+	p.FinishLoad()
 	for _, prefix := range []string{"kept/", "moved/", "new/"} {
-		s.cache.tables[0].putValues(prefix, 3000)
-		s.cache.invalidateSpan(keyspace.NewPrefixSpan("moved/"))
-		s.maintainCache()
+		p.tables[0].putValues(prefix, 3000)
+		p.InvalidateSpan(keyspace.NewPrefixSpan("moved/"))
+		for p.NeedsSweep() {
+			p.SweepSlabs()
+		}
 	}
-	require.Equal(t, 3000, s.cache.tables[0].countCachedValues("kept/", 3000))
+	require.Equal(t, 3000, p.tables[0].countCachedValues("kept/", 3000))
 }
 
 func TestClearVoidsOnlyItsSpan(t *testing.T) {

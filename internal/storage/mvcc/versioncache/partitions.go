@@ -1,4 +1,4 @@
-package mvcc
+package versioncache
 
 import (
 	"slices"
@@ -7,31 +7,32 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// cachePartitions divides the keys of one store among tables, by their hashes. With one mutex, the goroutines of a load
+// Partitions divides the keys of one store among tables, by their hashes. With one mutex, the goroutines of a load
 // and of cache misses form a convoy that the event loop has to join.
-type cachePartitions struct {
+type Partitions struct {
 	cache  *Cache
 	tables []*cacheTable
 }
 
-func (c *Cache) addPartitions() cachePartitions {
+// AddPartitions returns the empty tables of a new store.
+func (c *Cache) AddPartitions() Partitions {
 	// Each table has slabs that are partly filled, so a small cache has few.
 	const minCount, maxCount, bytesPerPartition = 2, 16, 256 << 20
-	p := cachePartitions{cache: c}
+	p := Partitions{cache: c}
 	for range min(max(c.capacity/bytesPerPartition, minCount), maxCount) {
 		p.tables = append(p.tables, c.addTable())
 	}
 	return p
 }
 
-// newKey selects the table by bits of the hash that neither the index nor the filter uses.
-func (p *cachePartitions) newKey(key string) cacheKey {
+// NewKey selects the table by bits of the hash that neither the index nor the filter uses.
+func (p *Partitions) NewKey(key string) Key {
 	hash := p.cache.hashKey(key)
-	return cacheKey{p.tables[hash>>18%64*uint64(len(p.tables))/64], key, hash}
+	return Key{p.tables[hash>>18%64*uint64(len(p.tables))/64], key, hash}
 }
 
 // containsTable reports whether isSelected, which runs under the table's mutex, is true for any table.
-func (p *cachePartitions) containsTable(isSelected func(*cacheTable) bool) bool {
+func (p *Partitions) containsTable(isSelected func(*cacheTable) bool) bool {
 	return slices.ContainsFunc(p.tables, func(t *cacheTable) bool {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -40,7 +41,7 @@ func (p *cachePartitions) containsTable(isSelected func(*cacheTable) bool) bool 
 }
 
 // updateTables calls update on each table under its mutex.
-func (p *cachePartitions) updateTables(update func(*cacheTable)) {
+func (p *Partitions) updateTables(update func(*cacheTable)) {
 	for _, t := range p.tables {
 		t.mutex.Lock()
 		update(t)
@@ -48,27 +49,55 @@ func (p *cachePartitions) updateTables(update func(*cacheTable)) {
 	}
 }
 
-func (p *cachePartitions) invalidateSpan(span keyspace.Span) {
+// Release returns the memory of p to its Cache. All later lookups miss.
+func (p *Partitions) Release() {
+	for _, table := range p.tables {
+		p.cache.removeTable(table)
+	}
+}
+
+// HasCapacity reports whether values that nobody has asked for may be added.
+func (p *Partitions) HasCapacity() bool { return p.cache.hasCapacity() }
+
+// HasAlteredEntry reports whether a checksum has not matched. The lookups in that table miss from then on.
+func (p *Partitions) HasAlteredEntry() bool {
+	return p.containsTable(func(t *cacheTable) bool { return t.hasAlteredEntry })
+}
+
+// NeedsSweep reports whether the entries of an invalidated span may still take memory.
+func (p *Partitions) NeedsSweep() bool {
+	return p.containsTable(func(t *cacheTable) bool { return len(t.clearedSpans) > 0 })
+}
+
+// SweepSlabs frees such entries in one slab of each table. It holds some table's mutex throughout, so lookups hardly advance meanwhile.
+func (p *Partitions) SweepSlabs() {
+	for _, table := range p.tables {
+		table.sweepSlab()
+	}
+}
+
+// InvalidateSpan voids the entries of span, in constant time.
+func (p *Partitions) InvalidateSpan(span keyspace.Span) {
 	p.updateTables(func(t *cacheTable) { t.invalidateSpan(span) })
 }
 
 // IsResident reports whether the cache has the latest version of every key. It takes no lock.
-func (s *Store) IsResident() bool {
-	return !slices.ContainsFunc(s.cache.tables, func(t *cacheTable) bool { return !t.isResident.Load() })
+func (p *Partitions) IsResident() bool {
+	return !slices.ContainsFunc(p.tables, func(t *cacheTable) bool { return !t.isResident.Load() })
 }
 
 // TouchKeys brings the cache entries of keys into the CPU caches. A lookup waits for two loads from memory, one after
 // the other. Here those of many keys overlap. It changes no result and does no I/O.
-func (s *Store) TouchKeys(keys []string) {
+func (p *Partitions) TouchKeys(keys []string) {
 	// That is about the number of loads that a core can have in flight.
 	const groupSize = 16
-	var group [groupSize]cacheKey
+	var group [groupSize]Key
 	var slots [groupSize][]indexSlot
 	var entries [groupSize][]byte
 	for len(keys) > 1 {
 		count := min(len(keys), groupSize)
 		for index := range count {
-			group[index] = s.cache.newKey(keys[index])
+			group[index] = p.NewKey(keys[index])
 			slots[index] = group[index].locateSlot()
 		}
 		prefetchSlices(slots[:count])
@@ -90,7 +119,7 @@ func prefetchSlices[T any](targets [][]T) {
 }
 
 // locateSlot returns the first slot that a lookup reads, or nil. Like the result of locateEntry, it is only for a prefetch.
-func (k cacheKey) locateSlot() (slot []indexSlot) {
+func (k Key) locateSlot() (slot []indexSlot) {
 	if t := k.table; t.mutex.TryLock() {
 		slot = t.getStripe(k).getHomeSlot(getTag(k.hash))
 		t.mutex.Unlock()
@@ -98,7 +127,7 @@ func (k cacheKey) locateSlot() (slot []indexSlot) {
 	return slot
 }
 
-func (k cacheKey) locateEntry() (entry []byte) {
+func (k Key) locateEntry() (entry []byte) {
 	if t := k.table; t.mutex.TryLock() {
 		t.getStripe(k).findSlot(getTag(k.hash), func(location cacheLocation) bool {
 			entry = t.slabs.getEntry(location)
