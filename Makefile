@@ -11,7 +11,7 @@ SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,coordinator/catal
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build build-store build-apiserver demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
+.PHONY: build build-store build-apiserver demo test simulate simulation-coverage e2e e2e-mishandled-disks e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
 
 build: build-store build-apiserver
 
@@ -50,13 +50,13 @@ simulation-coverage:
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
 # The parts are separate targets, so that CI can run them on separate CPUs.
-e2e: e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others
+e2e: e2e-mishandled-disks e2e-faults e2e-isolation e2e-migration e2e-others
 
-e2e-accidents:
-	$(CLUSTER_TEST) -run '^TestAccidents$$' ./faults
+e2e-mishandled-disks:
+	$(CLUSTER_TEST) -run '^TestMishandledDisks$$' ./faults
 
 e2e-faults:
-	$(CLUSTER_TEST) -skip '^TestAccidents$$' ./faults
+	$(CLUSTER_TEST) -skip '^TestMishandledDisks$$' ./faults
 
 e2e-isolation:
 	$(CLUSTER_TEST) ./isolation

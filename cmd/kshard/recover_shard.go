@@ -95,7 +95,7 @@ func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, k
 		return fmt.Errorf("%q is a backup of another cluster, %x instead of %x; pass --allow-other-cluster if this cluster was restored from that one",
 			path, r.file.Manifest.ClusterID, r.cluster.GetID())
 	}
-	r.request.IsEmpty, r.request.IsFilling = true, true
+	r.request.IsEmpty, r.request.IsRestoring = true, true
 	return r.replaceShard(command)
 }
 
@@ -105,7 +105,7 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 		return err
 	}
 	guard, err := r.cluster.NewControllerGuard(command.Context(), plan.Spans, newTransferReporter(command))
-	if err == nil && (plan.Successor == 0 || plan.IsFilling) {
+	if err == nil && (plan.Successor == 0 || plan.IsRestoring) {
 		err = r.confirmPlan(command, plan, guard)
 	}
 	if err == nil {
@@ -133,7 +133,7 @@ func (r *shardRecovery) executePlan(command *cobra.Command, plan *admin.ShardRec
 		return err
 	case plan.Confirmation != r.request.Confirmation:
 		return fmt.Errorf("another command has replaced shard %d meanwhile, with a different plan; see `kshard status`", r.request.Shard)
-	case plan.IsFilling:
+	case plan.IsRestoring:
 		err = r.fillShard(command)
 	case r.file != nil:
 		return fmt.Errorf("shard %d has replaced shard %d and already serves clients, so nothing was written; "+
@@ -186,7 +186,7 @@ func (r *shardRecovery) waitForGateways(command *cobra.Command, plan *admin.Shar
 
 // confirmPlan prints plan and fails, unless the operator has confirmed it with the same flags and file.
 func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery, guard *transfer.ControllerGuard) (err error) {
-	if plan.IsFilling && !r.request.IsEmpty {
+	if plan.IsRestoring && !r.request.IsEmpty {
 		return fmt.Errorf("shard %d waits for its objects; pass --backup or --empty", plan.Successor)
 	}
 	inputs := []any{r.cluster.GetID(), r.request, plan.Confirmation, plan.Spans}
@@ -226,7 +226,7 @@ func (r *shardRecovery) fillShard(command *cobra.Command) error {
 }
 
 func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
-	if plan.IsFilling {
+	if plan.IsRestoring {
 		r.printFillPlan(output, plan)
 		return
 	}

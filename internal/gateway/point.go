@@ -113,7 +113,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 		})
 	case g.getState().GetLayout().IsProbeKey(key):
 		g.fetchRevision(keyspace.Span{}, func(fresh freshRevision, err error) { done(&wire.ReadReply{Revision: fresh.current}, err) })
-	case g.getState().IsFillingKey(key):
+	case g.getState().IsRestoringKey(key):
 		done(nil, errFilling)
 	default:
 		c := g.newPointCall(key)
@@ -125,7 +125,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 // checkRecovery refuses the result of a read at revision that began before the recovery of key had finished.
 func (g *Gateway) checkRecovery(key string, revision domain.Revision) error {
 	state := g.getState()
-	if len(state.Recoveries) > 0 && (state.IsFillingKey(key) || revision < state.GetRecoveryRevision(keyspace.NewKeySpan(key))) {
+	if len(state.Recoveries) > 0 && (state.IsRestoringKey(key) || revision < state.GetRecoveryRevision(keyspace.NewKeySpan(key))) {
 		return errFilling
 	}
 	return nil
@@ -140,7 +140,7 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 		g.writeWhenReady(write, done)
 	case write.Mutation != wire.MutationNone && g.getState().GetLayout().IsProbeKey(key):
 		done(nil, fmt.Errorf("%w: %q; append a slash and a name", ErrReservedKey, key))
-	case g.getState().IsFillingKey(key):
+	case g.getState().IsRestoringKey(key):
 		done(nil, errFilling)
 	default:
 		c := g.newPointCall(key)

@@ -33,26 +33,26 @@ func TestRetainedFlagDoesNotAcceptASnapshot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCoordinators(t)
-			holder, victim, stale := c.nodes[0], c.nodes[1], c.nodes[2]
+			holder, targetNode, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 			holder.bootRecord, stale.bootRecord = &world.BootRecord{}, &world.BootRecord{}
 			c.restartNodes(holder, stale)
 			c.RunFor(3 * time.Second)
-			if crashNodes(victim, stale); test.isCopy {
-				victim.fileIdentity++
+			if crashNodes(targetNode, stale); test.isCopy {
+				targetNode.fileIdentity++
 			}
-			disk := victim.copyDisk()
-			c.restartNodes(victim)
-			if c.acceptDisk(victim); test.isHolderLate {
+			disk := targetNode.copyDisk()
+			c.restartNodes(targetNode)
+			if c.acceptDisk(targetNode); test.isHolderLate {
 				c.restartNodes(stale)
 				holder, stale = stale, holder
 				stale.Crash()
 			}
 			leader, _ := c.waitForLeader(c.nodes)
 			c.commitEntry(leader, []byte("acknowledged"))
-			crashNodes(holder, victim)
+			crashNodes(holder, targetNode)
 			c.RunFor(time.Second)
 			c.restartNodes(stale)
-			require.NoError(t, c.restartNode(victim, disk))
+			require.NoError(t, c.restartNode(targetNode, disk))
 			require.False(t, c.electsLeader(c.nodes), "a replica without the acknowledged entry leads")
 		})
 	}
@@ -78,22 +78,22 @@ func TestRetainedFlagDoesNotLiftALaterVoteGuard(t *testing.T) {
 // A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
 func TestStaleBootRecordDoesNotAcceptASnapshot(t *testing.T) {
 	c := startCoordinators(t)
-	victim, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
-	victim.bootRecord, stale.bootRecord = record, &world.BootRecord{}
-	c.restartNodes(victim, stale)
+	targetNode, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
+	targetNode.bootRecord, stale.bootRecord = record, &world.BootRecord{}
+	c.restartNodes(targetNode, stale)
 	c.RunFor(3 * time.Second)
-	crashNodes(victim, stale)
-	disk := victim.copyDisk()
-	victim.bootRecord = nil
-	c.restartNodes(victim)
-	c.acceptDisk(victim)
+	crashNodes(targetNode, stale)
+	disk := targetNode.copyDisk()
+	targetNode.bootRecord = nil
+	c.restartNodes(targetNode)
+	c.acceptDisk(targetNode)
 	leader, _ := c.waitForLeader(c.nodes[:2])
 	c.commitEntry(leader, []byte("acknowledged"))
 	crashNodes(c.nodes[:2]...)
 	c.RunFor(time.Second)
-	victim.bootRecord, c.options.AcceptedCopyID = record, ""
+	targetNode.bootRecord, c.options.AcceptedCopyID = record, ""
 	c.restartNodes(stale)
-	require.NoError(t, c.restartNode(victim, disk))
+	require.NoError(t, c.restartNode(targetNode, disk))
 	var violation error
 	if c.electsLeader(c.nodes[1:]) {
 		violation = errors.New("a replica without the acknowledged entry leads")

@@ -12,19 +12,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-// commitWaiter requests the attestation of one mark, as a commit gate does.
-type commitWaiter struct{ markWaiter }
+// commitWaiter requests the attestation of one LSN, as a commit gate does.
+type commitWaiter struct{ lsnWaiter }
 
 func (*commitWaiter) NeedsRecoveries() bool { return true }
 
 func (w *commitWaiter) ReleaseAttested() {
-	if w.isDone = w.attester.IsAttested(w.mark, w); !w.isDone {
-		w.attester.RequestAttestation(w.mark, w)
+	if w.isDone = w.attester.IsAttested(w.lsn, w); !w.isDone {
+		w.attester.RequestAttestation(w.lsn, w)
 	}
 }
 
-func requestCommitMark(node *testNode, mark witness.DurableLSN) *commitWaiter {
-	w := &commitWaiter{markWaiter{attester: node.host.GetWitness().Attester, mark: mark}}
+func requestCommitLSN(node *testNode, lsn witness.DurableLSN) *commitWaiter {
+	w := &commitWaiter{lsnWaiter{attester: node.host.GetWitness().Attester, lsn: lsn}}
 	node.Run(w.ReleaseAttested)
 	return w
 }
@@ -40,7 +40,7 @@ func startRelayedCluster(t *testing.T) (c *testCluster, witnesses []*testNode) {
 	return c, witnesses
 }
 
-func TestRelayCombinesTheMarksOfSeveralNodes(t *testing.T) {
+func TestRelayCombinesTheLSNsOfSeveralNodes(t *testing.T) {
 	c, witnesses := startRelayedCluster(t)
 	counts := map[string]int{}
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
@@ -51,37 +51,37 @@ func TestRelayCombinesTheMarksOfSeveralNodes(t *testing.T) {
 	}
 	var waiters []*commitWaiter
 	for disk := range domain.DiskID(30) {
-		waiters = append(waiters, requestCommitMark(c.nodes[disk%3], witness.DurableLSN{Disk: 100 + disk, Incarnation: 1, Sequence: 7}))
+		waiters = append(waiters, requestCommitLSN(c.nodes[disk%3], witness.DurableLSN{Disk: 100 + disk, Incarnation: 1, Sequence: 7}))
 	}
 	c.RunFor(20 * time.Millisecond)
 	for _, w := range waiters {
 		require.True(t, w.isDone)
-		require.EqualValues(t, 7, witnesses[1].host.GetWitness().GetSequences()[w.mark.Disk])
+		require.EqualValues(t, 7, witnesses[1].host.GetWitness().GetSequences()[w.lsn.Disk])
 	}
 	require.Zero(t, counts["*witness.query"])
 	require.InDelta(t, 2, counts["*witness.batchQuery"], 1)
 }
 
-func TestRefusedMarkFailsOnlyItsOwnRequestOfABatch(t *testing.T) {
+func TestRefusedLSNFailsOnlyItsOwnRequestOfABatch(t *testing.T) {
 	c, _ := startRelayedCluster(t)
-	requestCommitMark(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 2, Start: 5, Sequence: 6})
+	requestCommitLSN(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 2, Start: 5, Sequence: 6})
 	c.RunFor(time.Second)
-	first := requestCommitMark(c.nodes[0], witness.DurableLSN{Disk: 101, Incarnation: 1, Sequence: 1})
-	superseded := requestCommitMark(c.nodes[1], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 9})
-	last := requestCommitMark(c.nodes[2], witness.DurableLSN{Disk: 102, Incarnation: 1, Sequence: 1})
+	first := requestCommitLSN(c.nodes[0], witness.DurableLSN{Disk: 101, Incarnation: 1, Sequence: 1})
+	superseded := requestCommitLSN(c.nodes[1], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 9})
+	last := requestCommitLSN(c.nodes[2], witness.DurableLSN{Disk: 102, Incarnation: 1, Sequence: 1})
 	c.RunFor(20 * time.Millisecond)
 	require.True(t, first.isDone && last.isDone)
 	require.False(t, c.RunUntil(5*time.Second, func() bool { return superseded.isDone }))
 }
 
-func TestMarkIsAttestedWithoutItsRelayButNotWithoutAMajority(t *testing.T) {
+func TestLSNIsAttestedWithoutItsRelayButNotWithoutAMajority(t *testing.T) {
 	c, witnesses := startRelayedCluster(t)
 	witnesses[0].Pause(time.Hour)
-	w := requestCommitMark(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 1})
+	w := requestCommitLSN(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 1})
 	require.True(t, c.RunUntil(100*time.Millisecond, func() bool { return w.isDone }))
 
 	c, witnesses = startRelayedCluster(t)
 	crashNodes(witnesses[1:]...)
-	w = requestCommitMark(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 1})
+	w = requestCommitLSN(c.nodes[0], witness.DurableLSN{Disk: 100, Incarnation: 1, Sequence: 1})
 	require.False(t, c.RunUntil(5*time.Second, func() bool { return w.isDone }))
 }

@@ -37,23 +37,23 @@ func TestDiskThatLosesAnEntryRightAfterItsCommitIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, witnesses := startWitnessedCluster(t)
 			leader, followers := c.waitForLeader(c.nodes)
-			victim := followers[0]
+			targetNode := followers[0]
 			if name == "snapshot of the leader" {
-				victim = leader
+				targetNode = leader
 			}
 			followers[1].Crash()
 			c.RunFor(3*maintenanceInterval + maintenanceInterval/4)
-			disk := victim.copyDisk()
+			disk := targetNode.copyDisk()
 			c.commitEntry(leader, slices.Repeat([]byte("acknowledged"), 300))
 			crashNodes(slices.Concat(c.nodes, witnesses)...)
 			c.RunFor(time.Second)
 			if name == "zeroed sector" {
-				disk = victim.copyDisk()
+				disk = targetNode.copyDisk()
 				require.NoError(t, zeroedSector.DamageLog(disk, logDirectory))
 			}
 			c.restartNodes(append(witnesses[1:], followers[1])...)
-			require.NoError(t, c.restartNode(victim, disk))
-			c.waitUntil("the disk is replaced", victim.hasQuarantine)
+			require.NoError(t, c.restartNode(targetNode, disk))
+			c.waitUntil("the disk is replaced", targetNode.hasQuarantine)
 		})
 	}
 }
@@ -95,7 +95,7 @@ func TestCommitNeedsAllMembersOrTheWitnesses(t *testing.T) {
 }
 
 // The follower passes its check on a snapshot while the leader, which is cut off, still withholds its acknowledgement.
-func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
+func TestLSNIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 	c, _ := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
 	followers[1].Crash()
@@ -111,33 +111,33 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 	require.False(t, followers[0].hasQuarantine())
 }
 
-// markWaiter requests the attestation of one mark, as a gate does.
-type markWaiter struct {
+// lsnWaiter requests the attestation of one LSN, as a gate does.
+type lsnWaiter struct {
 	attester *witness.Attester
-	mark     witness.DurableLSN
+	lsn      witness.DurableLSN
 	isDone   bool
 }
 
-func (*markWaiter) NeedsRecoveries() bool { return false }
+func (*lsnWaiter) NeedsRecoveries() bool { return false }
 
-func (w *markWaiter) ReleaseAttested() {
-	if w.isDone = w.attester.IsAttested(w.mark, w); !w.isDone {
-		w.attester.RequestAttestation(w.mark, w)
+func (w *lsnWaiter) ReleaseAttested() {
+	if w.isDone = w.attester.IsAttested(w.lsn, w); !w.isDone {
+		w.attester.RequestAttestation(w.lsn, w)
 	}
 }
 
-func TestMarkOfAFormerIncarnationDelaysNoOtherAttestation(t *testing.T) {
+func TestLSNOfAFormerIncarnationDelaysNoOtherAttestation(t *testing.T) {
 	c, _ := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
-	former := &markWaiter{attester: leader.host.GetWitness().Attester, mark: *followers[0].host.GetWitness().GetOwnLSN()}
+	former := &lsnWaiter{attester: leader.host.GetWitness().Attester, lsn: *followers[0].host.GetWitness().GetOwnLSN()}
 	c.restartNodes(followers[0])
 	c.RunFor(3 * time.Second)
-	current := &markWaiter{attester: former.attester, mark: *followers[0].host.GetWitness().GetOwnLSN()}
+	current := &lsnWaiter{attester: former.attester, lsn: *followers[0].host.GetWitness().GetOwnLSN()}
 	leader.Run(func() {
 		current.ReleaseAttested()
 		former.ReleaseAttested()
 	})
-	c.waitUntil("the current mark is attested", func() bool { return current.isDone })
+	c.waitUntil("the current LSN is attested", func() bool { return current.isDone })
 	require.False(t, former.isDone)
 }
 
@@ -211,24 +211,24 @@ func TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk(t *testing.T) {
 }
 
 // The snapshot has passed a check with witnesses that are as old, and has then been written more often than its original.
-func TestRolledBackDiskIsRefusedAfterItHasPassedTheMark(t *testing.T) {
+func TestRolledBackDiskIsRefusedAfterItHasPassedTheLSN(t *testing.T) {
 	c, _ := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
-	victim, getWitnesses := followers[0], c.options.GetWitnesses
-	disk := victim.copyDisk()
+	targetNode, getWitnesses := followers[0], c.options.GetWitnesses
+	disk := targetNode.copyDisk()
 	followers[1].Crash()
 	c.commitEntry(leader, []byte("acknowledged"))
 	leader.Crash()
-	lastSequence := victim.host.GetWitness().GetOwnLSN().Sequence
+	lastSequence := targetNode.host.GetWitness().GetOwnLSN().Sequence
 
-	c.isolateNode(victim)
+	c.isolateNode(targetNode)
 	c.options.GetWitnesses = func() witness.Members { return witness.Members{} }
-	for victim.disk = disk; victim.host.GetWitness().GetOwnLSN().Start <= lastSequence; c.RunFor(2 * witness.GracePeriod) {
-		c.restartNodes(victim)
+	for targetNode.disk = disk; targetNode.host.GetWitness().GetOwnLSN().Start <= lastSequence; c.RunFor(2 * witness.GracePeriod) {
+		c.restartNodes(targetNode)
 	}
 	c.Filter, c.options.GetWitnesses = nil, getWitnesses
-	c.restartNodes(victim)
-	c.waitUntil("the disk is replaced", victim.hasQuarantine)
+	c.restartNodes(targetNode)
+	c.waitUntil("the disk is replaced", targetNode.hasQuarantine)
 }
 
 // Of five coordinators, the removed one, the absent one and the wiped one were a majority.
@@ -241,9 +241,9 @@ func TestWipedWitnessOfFourNeedsThreeSources(t *testing.T) {
 	absent.Crash()
 	require.NoError(t, c.restartNode(wiped, vfs.NewCrashableMem()))
 	c.RunFor(testTimeout)
-	require.True(t, wiped.getRollbackState().LacksMarks)
+	require.True(t, wiped.getRollbackState().LacksLSNs)
 	c.restartNodes(absent)
-	c.waitUntil("the witness has the marks", func() bool { return !wiped.getRollbackState().LacksMarks })
+	c.waitUntil("the witness has the LSNs", func() bool { return !wiped.getRollbackState().LacksLSNs })
 }
 
 // The running nodes have the bytes that they would have if the write had never been made.

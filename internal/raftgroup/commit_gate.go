@@ -24,18 +24,18 @@ type attester interface {
 	IsReplaced(domain.ShardID) bool
 }
 
-// acknowledgement is a successful MsgAppResp. The mark is that of the sender's disk, and covers the entry at index.
+// acknowledgement is a successful MsgAppResp. The LSN is that of the sender's disk, and covers the entry at index.
 type acknowledgement struct {
 	from  domain.ReplicaID
 	index uint64
-	mark  witness.DurableLSN
+	lsn   witness.DurableLSN
 }
 
 // commitGate keeps a leader from committing an entry that the rollback of a disk could take from the majority.
 //
 // It withholds each acknowledgement from raft, the leader's own too, until one of these holds:
 //
-//   - Its mark is attested. The sender then never votes without the entry.
+//   - Its LSN is attested. The sender then never votes without the entry.
 //   - All members have acknowledged the entry. Every majority then has it on another disk too. Learners count,
 //     since the log may already hold their promotion.
 //   - The entry is committed.
@@ -54,12 +54,12 @@ type commitGate struct {
 
 type withheldAcknowledgement struct {
 	acknowledgement
-	// requestTime is when the attestation of the mark is requested at the latest.
+	// requestTime is when the attestation of the LSN is requested at the latest.
 	requestTime time.Duration
 }
 
-// stepMessage passes message to raft, now or later. The mark is that of the sender's disk.
-func (c *commitGate) stepMessage(message *raftpb.Message, mark witness.DurableLSN) {
+// stepMessage passes message to raft, now or later. The LSN is that of the sender's disk.
+func (c *commitGate) stepMessage(message *raftpb.Message, lsn witness.DurableLSN) {
 	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || !c.core.LeadsTerm(message.GetTerm()) {
 		c.core.step(message)
 		return
@@ -67,12 +67,12 @@ func (c *commitGate) stepMessage(message *raftpb.Message, mark witness.DurableLS
 	if c.term != message.GetTerm() {
 		c.term, c.latest, c.withheld = message.GetTerm(), map[domain.ReplicaID]acknowledgement{}, nil
 	}
-	received := acknowledgement{from: domain.ReplicaID(message.GetFrom()), index: message.GetIndex(), mark: mark}
+	received := acknowledgement{from: domain.ReplicaID(message.GetFrom()), index: message.GetIndex(), lsn: lsn}
 	previous := c.latest[received.from]
-	if previous.mark.Incarnation != mark.Incarnation {
+	if previous.lsn.Incarnation != lsn.Incarnation {
 		c.withheld = slices.DeleteFunc(c.withheld, func(other withheldAcknowledgement) bool { return other.from == received.from })
 	}
-	if previous.mark.Incarnation != mark.Incarnation || previous.index < received.index {
+	if previous.lsn.Incarnation != lsn.Incarnation || previous.index < received.index {
 		c.latest[received.from] = received
 	}
 	if !slices.ContainsFunc(c.withheld, func(other withheldAcknowledgement) bool {
@@ -115,18 +115,18 @@ func (c *commitGate) ReleaseAttested() {
 	}
 	commonIndex, commitIndex := c.getCommonIndex(), c.core.hardState.GetCommit()
 	c.withheld = slices.DeleteFunc(c.withheld, func(next withheldAcknowledgement) bool {
-		isSafe := next.index <= max(commonIndex, commitIndex) || failpoint.IsEnabled("commit-without-attestation") || c.attester.IsAttested(next.mark, c)
+		isSafe := next.index <= max(commonIndex, commitIndex) || failpoint.IsEnabled("commit-without-attestation") || c.attester.IsAttested(next.lsn, c)
 		if isSafe {
 			c.core.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(next.from)), Term: new(c.term), Index: new(next.index)})
 		}
 		return isSafe
 	})
-	// Marks that wait for a majority of acknowledgements share one request.
+	// LSNs that wait for a majority of acknowledgements share one request.
 	isDue := commonIndex < commitIndex && c.hasMajorityAbove(commitIndex)
-	// The newest marks go first, since they cover the older ones.
+	// The newest LSNs go first, since they cover the older ones.
 	for _, next := range slices.Backward(c.withheld) {
 		if delay := c.withheld[0].requestTime - c.loop.GetTime(); isDue || delay <= 0 {
-			c.attester.RequestAttestation(next.mark, c)
+			c.attester.RequestAttestation(next.lsn, c)
 		} else if !c.timer.IsPending() {
 			c.timer = c.loop.RunAfter(delay, c.ReleaseAttested)
 		}

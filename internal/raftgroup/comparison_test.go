@@ -55,11 +55,11 @@ func TestDivergedMinorityIsRebuilt(t *testing.T) {
 	for index, name := range []string{"leader", "follower"} {
 		t.Run(name, func(t *testing.T) {
 			c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
-			victim := []*testNode{leader, followers[0]}[index]
-			victim.alterState(t, "wrong")
-			c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
-			require.NotContains(t, victim.readState(t), alteredKey+"=wrong")
-			victim.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
+			targetNode := []*testNode{leader, followers[0]}[index]
+			targetNode.alterState(t, "wrong")
+			c.requireRepaired(targetNode, cluster.AlarmDiverged, c.nodes...)
+			require.NotContains(t, targetNode.readState(t), alteredKey+"=wrong")
+			targetNode.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
 		})
 	}
 }
@@ -92,52 +92,52 @@ func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
 
 func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
 	c, _, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
-	victim := followers[0]
-	victim.alterState(t, "wrong")
+	targetNode := followers[0]
+	targetNode.alterState(t, "wrong")
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 		_, isChunk := message.(*snapshot.ChunkReply)
 		return !isChunk
 	}
-	c.waitUntil("the divergence is found", func() bool { return victim.hasAlarm(cluster.AlarmDiverged, false) })
+	c.waitUntil("the divergence is found", func() bool { return targetNode.hasAlarm(cluster.AlarmDiverged, false) })
 	c.RunFor(100 * time.Millisecond)
 	c.options.ScrubInterval = noScrub
-	require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+	require.NoError(t, c.restartNode(targetNode, targetNode.copyDisk()))
 	c.RunFor(3 * time.Second)
-	require.NotZero(t, victim.host.GetDisk())
-	require.Nil(t, victim.getGroup())
+	require.NotZero(t, targetNode.host.GetDisk())
+	require.Nil(t, targetNode.getGroup())
 	c.Filter = nil
-	c.requireRepaired(victim, cluster.AlarmDamaged, c.nodes...)
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, c.nodes...)
 }
 
 func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
-	victim := followers[0]
+	targetNode := followers[0]
 	c.isolateNode(followers[1])
-	victim.alterState(t, "wrong")
+	targetNode.alterState(t, "wrong")
 	c.RunFor(2 * testTimeout)
-	for _, node := range []*testNode{leader, victim} {
+	for _, node := range []*testNode{leader, targetNode} {
 		require.True(t, node.hasAlarm(cluster.AlarmNoMajority, false))
 		require.Zero(t, node.getGroup().GetDatabase().Record.Generation)
 	}
 	c.Filter = nil
-	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+	c.requireRepaired(targetNode, cluster.AlarmDiverged, c.nodes...)
 	require.True(t, leader.hasAlarm(cluster.AlarmNoMajority, true))
 }
 
 func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-	victim, names := followers[0], []string{raftstore.DivergedPrefix + "1", raftstore.DivergedPrefix + "1-2"}
+	targetNode, names := followers[0], []string{raftstore.DivergedPrefix + "1", raftstore.DivergedPrefix + "1-2"}
 	for _, name := range names {
-		diverged := victim.getGroup().GetDatabase()
+		diverged := targetNode.getGroup().GetDatabase()
 		require.NoError(t, diverged.DB.Set([]byte(alteredKey), []byte(name)))
 		leader.Run(leader.getGroup().RequestComparison)
-		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().GetDatabase() != diverged })
+		c.waitUntil("the replica is rebuilt", func() bool { return targetNode.getGroup() != nil && targetNode.getGroup().GetDatabase() != diverged })
 		c.RunFor(2 * integrity.ChecksumPollInterval)
 	}
 	for _, name := range names {
 		options := mvcc.NewPebbleOptions(nil)
-		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
-		db, err := pebble.Open(victim.getStore().Files.GetStorePath(name), options)
+		options.FS, options.ReadOnly, options.DisableWAL = targetNode.copyDisk(), true, true
+		db, err := pebble.Open(targetNode.getStore().Files.GetStorePath(name), options)
 		require.NoError(t, err)
 		value, closer, err := db.Get([]byte(alteredKey))
 		require.NoError(t, err)
@@ -148,10 +148,10 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 
 func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-	for _, victim := range followers {
-		victim.alterState(t, "wrong")
+	for _, targetNode := range followers {
+		targetNode.alterState(t, "wrong")
 		leader.Run(leader.getGroup().RequestComparison)
-		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+		c.requireRepaired(targetNode, cluster.AlarmDiverged, c.nodes...)
 	}
 }
 
@@ -175,17 +175,17 @@ func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
 
 func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-	victim := followers[1]
+	targetNode := followers[1]
 	for _, isDisputed := range []bool{true, false} {
 		for index, node := range c.nodes {
 			node.alterState(t, map[bool]string{true: strconv.Itoa(index), false: "equal"}[isDisputed])
 		}
 		leader.Run(leader.getGroup().RequestComparison)
 		c.RunFor(2 * integrity.ChecksumPollInterval)
-		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
-		require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+		require.Equal(t, isDisputed, targetNode.getGroup().IsDisputed())
+		require.NoError(t, c.restartNode(targetNode, targetNode.copyDisk()))
 		c.RunFor(3 * time.Second)
-		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
+		require.Equal(t, isDisputed, targetNode.getGroup().IsDisputed())
 	}
 }
 

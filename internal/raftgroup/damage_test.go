@@ -86,24 +86,24 @@ func (n *testNode) readState(t *testing.T) (records []string) {
 	return records
 }
 
-// requireRepaired waits for the end of the alarm. victim must then have its disk and the group's
+// requireRepaired waits for the end of the alarm. targetNode must then have its disk and the group's
 // state, also after a power loss.
-func (c *testCluster) requireRepaired(victim *testNode, kind cluster.AlarmKind, others ...*testNode) {
+func (c *testCluster) requireRepaired(targetNode *testNode, kind cluster.AlarmKind, others ...*testNode) {
 	c.t.Helper()
-	c.waitUntil("the alarm is resolved", func() bool { return victim.IsDown() || victim.hasAlarm(kind, true) })
-	require.NoError(c.t, victim.HaltError)
-	require.NoError(c.t, c.restartNode(victim, victim.copyDisk()))
+	c.waitUntil("the alarm is resolved", func() bool { return targetNode.IsDown() || targetNode.hasAlarm(kind, true) })
+	require.NoError(c.t, targetNode.HaltError)
+	require.NoError(c.t, c.restartNode(targetNode, targetNode.copyDisk()))
 	c.RunFor(2 * time.Second)
-	nodes := append([]*testNode{victim}, others...)
+	nodes := append([]*testNode{targetNode}, others...)
 	leader, _ := c.waitForLeader(nodes)
 	index := c.commitEntry(leader, []byte("last"))
 	for _, node := range nodes {
 		c.waitUntilApplied(node, index)
 		require.Equal(c.t, leader.readState(c.t), node.readState(c.t))
 	}
-	require.Greater(c.t, len(victim.readState(c.t)), 25)
-	require.False(c.t, victim.hasQuarantine())
-	require.Empty(c.t, victim.host.ListAlarms())
+	require.Greater(c.t, len(targetNode.readState(c.t)), 25)
+	require.False(c.t, targetNode.hasQuarantine())
+	require.Empty(c.t, targetNode.host.ListAlarms())
 }
 
 func flipByte(t *testing.T, fs vfs.FS, filePath string, getOffset func(contents []byte) int) {
@@ -137,15 +137,15 @@ func TestDamagedFileCostsOnlyItsDatabase(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s/restart=%t", pattern, name, shouldRestart), func(t *testing.T) {
 					t.Parallel()
-					c, victim, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
-					c.commitValues(victim, 70) // The log no longer starts at the first entry.
+					c, targetNode, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+					c.commitValues(targetNode, 70) // The log no longer starts at the first entry.
 					c.RunFor(3 * time.Second)
-					c.commitValues(victim, 1)
-					damageFile(t, victim.disk, victim.findDatabaseFile(t, pattern))
+					c.commitValues(targetNode, 1)
+					damageFile(t, targetNode.disk, targetNode.findDatabaseFile(t, pattern))
 					if shouldRestart {
-						require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+						require.NoError(t, c.restartNode(targetNode, targetNode.copyDisk()))
 					}
-					c.requireRepaired(victim, cluster.AlarmDamaged, others...)
+					c.requireRepaired(targetNode, cluster.AlarmDamaged, others...)
 				})
 			}
 		}
@@ -172,44 +172,44 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 
 // The damaged replica has the longest log, so the other one cannot win an election before the rebuild.
 func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
+	c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
 	lagging, lost := followers[0], followers[1]
 	c.isolateNode(lagging)
-	index := c.commitEntry(victim, []byte("acknowledged"))
+	index := c.commitEntry(targetNode, []byte("acknowledged"))
 	lost.Crash()
-	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
-	c.waitUntil("the damage is found", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, false) })
+	flipByte(t, targetNode.disk, targetNode.findDatabaseFile(t, "*.blob"), findValue)
+	c.waitUntil("the damage is found", func() bool { return targetNode.hasAlarm(cluster.AlarmDamaged, false) })
 	c.Filter = nil
-	for _, node := range []*testNode{victim, lagging} {
+	for _, node := range []*testNode{targetNode, lagging} {
 		c.waitUntilApplied(node, index)
 		require.Contains(t, node.readState(t), fmt.Sprintf("%010d=acknowledged", index))
 	}
 }
 
 func TestCopiesOfAllNodesRebuildADamagedReplica(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{})
-	require.NoError(t, victim.disk.Remove(victim.findDatabaseFile(t, "*.sst")))
-	require.NoError(t, raftstore.SyncTree(victim.disk, testDirectory))
+	c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{})
+	require.NoError(t, targetNode.disk.Remove(targetNode.findDatabaseFile(t, "*.sst")))
+	require.NoError(t, raftstore.SyncTree(targetNode.disk, testDirectory))
 	c.restartInVersion(codec.MaxVersion, c.nodes, c.nodes)
-	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, followers...)
 }
 
 func TestLastCopyOfAnEntryIsKept(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+	c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
 	lagging, absent := followers[0], followers[1]
 	c.isolateNode(lagging)
-	c.commitValues(victim, 5)
+	c.commitValues(targetNode, 5)
 	c.RunFor(3 * time.Second)
 	c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
-	blobPath := victim.findDatabaseFile(t, "*.blob")
-	flipByte(t, victim.disk, blobPath, findValue)
-	c.waitUntil("the damage is found", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, false) })
+	blobPath := targetNode.findDatabaseFile(t, "*.blob")
+	flipByte(t, targetNode.disk, blobPath, findValue)
+	c.waitUntil("the damage is found", func() bool { return targetNode.hasAlarm(cluster.AlarmDamaged, false) })
 	c.isolateNode(absent)
 	c.RunFor(testTimeout)
-	require.Nil(t, victim.getGroup())
-	require.Equal(t, blobPath, victim.findDatabaseFile(t, "*.blob"))
+	require.Nil(t, targetNode.getGroup())
+	require.Equal(t, blobPath, targetNode.findDatabaseFile(t, "*.blob"))
 	c.Filter = nil
-	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, followers...)
 }
 
 func TestDamagedManifestDeletesNoTable(t *testing.T) {
@@ -230,41 +230,41 @@ func TestDamagedManifestDeletesNoTable(t *testing.T) {
 func TestDamageIsNotSentInASnapshot(t *testing.T) {
 	for name, damageFile := range fileDamages {
 		t.Run(name, func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, MaxLogBytes: 1})
+			c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, MaxLogBytes: 1})
 			c.isolateNode(followers[0])
-			c.commitValues(victim, 5)
+			c.commitValues(targetNode, 5)
 			c.RunFor(3 * time.Second)
-			damageFile(t, victim.disk, victim.findDatabaseFile(t, "*.blob"))
+			damageFile(t, targetNode.disk, targetNode.findDatabaseFile(t, "*.blob"))
 			c.Filter = nil
-			c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+			c.requireRepaired(targetNode, cluster.AlarmDamaged, followers...)
 		})
 	}
 }
 
 func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 	var hasRewriteBegun atomic.Bool
-	c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
+	c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
 		options := mvcc.NewPebbleOptions(nil)
 		options.EventListener = &pebble.EventListener{BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { hasRewriteBegun.Store(true) }}
 		return options
 	}})
-	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
-	damaged := victim.getGroup().GetDatabase()
+	flipByte(t, targetNode.disk, targetNode.findDatabaseFile(t, "*.blob"), findValue)
+	damaged := targetNode.getGroup().GetDatabase()
 	require.NoError(t, damaged.DB.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
 	require.NoError(t, damaged.DB.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	require.Eventually(t, func() bool { return hasRewriteBegun.Load() && damaged.GetDamage() != nil }, time.Minute, time.Millisecond)
-	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, followers...)
 }
 
 func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
 	for _, name := range []string{"flipped byte", "truncation", "removal"} {
 		for _, pattern := range []string{"*1.wal", "*.wal"} {
 			t.Run(name+"/"+pattern, func(t *testing.T) {
-				c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
-				c.commitValues(victim, 70)
-				fileDamages[name](t, victim.disk, victim.findFile(t, raftstore.LogName, pattern))
-				c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
-				require.Zero(t, victim.getGroup().GetDatabase().Record.Generation)
+				c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second})
+				c.commitValues(targetNode, 70)
+				fileDamages[name](t, targetNode.disk, targetNode.findFile(t, raftstore.LogName, pattern))
+				c.requireRepaired(targetNode, cluster.AlarmDamagedLog, followers...)
+				require.Zero(t, targetNode.getGroup().GetDatabase().Record.Generation)
 			})
 		}
 	}
@@ -283,12 +283,12 @@ func TestDamagedSegmentAtAStartKeepsTheDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-			c.commitValues(victim, 70)
-			damageLog(t, victim)
-			require.NoError(t, c.restartNode(victim, victim.copyDisk()))
-			c.waitUntil("the replica that needs the entries is rebuilt", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
-			c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
+			c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
+			c.commitValues(targetNode, 70)
+			damageLog(t, targetNode)
+			require.NoError(t, c.restartNode(targetNode, targetNode.copyDisk()))
+			c.waitUntil("the replica that needs the entries is rebuilt", func() bool { return targetNode.hasAlarm(cluster.AlarmDamaged, true) })
+			c.requireRepaired(targetNode, cluster.AlarmDamagedLog, followers...)
 		})
 	}
 }
@@ -321,24 +321,24 @@ func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
 	const maxLogBytes = 1 << 20
 	for _, isDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("damaged=", isDamaged), func(t *testing.T) {
-			c, victim, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
+			c, targetNode, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
 			c.isolateNode(followers[1]) // The leader keeps its log for this follower.
 			for range 20 {
-				c.commitEntry(victim, make([]byte, maxLogBytes/10))
+				c.commitEntry(targetNode, make([]byte, maxLogBytes/10))
 			}
 			c.RunFor(time.Second)
 			c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
-			index := c.proposeEntry(victim, []byte("uncommitted"))
+			index := c.proposeEntry(targetNode, []byte("uncommitted"))
 			if isDamaged {
-				victim.getGroup().GetDatabase().RecordDamage(raftstore.ErrDamaged)
+				targetNode.getGroup().GetDatabase().RecordDamage(raftstore.ErrDamaged)
 			}
 			for range 20 { // The records stand for the writes of other shards.
-				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
+				targetNode.Run(func() { targetNode.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+3)*maxLogBytes))
+				require.Less(t, targetNode.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+3)*maxLogBytes))
 			}
 			if isDamaged {
-				victim.findFile(t, raftstore.LogName, wal.ArchivePrefix+"*")
+				targetNode.findFile(t, raftstore.LogName, wal.ArchivePrefix+"*")
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)

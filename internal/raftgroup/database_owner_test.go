@@ -20,21 +20,21 @@ func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-			victim := followers[0]
-			record := *victim.getStore().FindReplica(testShard)
+			targetNode := followers[0]
+			record := *targetNode.getStore().FindReplica(testShard)
 			other := raftstore.ReplicaRecord{Shard: testShard, ID: record.ID, Generation: 9}
-			changeOwner(victim, &other)
-			// Its applied index fits the victim's log, but it has none of the values.
-			misplaced, err := victim.getStore().CreateDatabase(other, *victim.getGroup().GetAppliedState(), nil)
+			changeOwner(targetNode, &other)
+			// Its applied index fits the target node's log, but it has none of the values.
+			misplaced, err := targetNode.getStore().CreateDatabase(other, *targetNode.getGroup().GetAppliedState(), nil)
 			require.NoError(t, err)
 			require.NoError(t, misplaced.DB.Close())
 
-			disk, path := victim.copyDisk(), victim.getStore().Files.GetStorePath(record.GetDirectoryName())
+			disk, path := targetNode.copyDisk(), targetNode.getStore().Files.GetStorePath(record.GetDirectoryName())
 			require.NoError(t, disk.RemoveAll(path))
-			_, err = vfs.Clone(disk, disk, victim.getStore().Files.GetStorePath(other.GetDirectoryName()), path)
+			_, err = vfs.Clone(disk, disk, targetNode.getStore().Files.GetStorePath(other.GetDirectoryName()), path)
 			require.NoError(t, err)
-			require.NoError(t, c.restartNode(victim, disk))
-			c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+			require.NoError(t, c.restartNode(targetNode, disk))
+			c.requireRepaired(targetNode, cluster.AlarmDamaged, leader, followers[1])
 		})
 	}
 }
@@ -52,19 +52,19 @@ func TestDatabaseWithoutOwnerFileGetsOne(t *testing.T) {
 
 func TestMisplacedDatabaseWithoutOwnerFileIsRebuilt(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-	victim := followers[0]
-	record, applied := *victim.getStore().FindReplica(testShard), *victim.getGroup().GetAppliedState()
-	other := raftstore.ReplicaRecord{Shard: testShard + 1, ID: domain.NewReplicaID(9, victim.id)}
+	targetNode := followers[0]
+	record, applied := *targetNode.getStore().FindReplica(testShard), *targetNode.getGroup().GetAppliedState()
+	other := raftstore.ReplicaRecord{Shard: testShard + 1, ID: domain.NewReplicaID(9, targetNode.id)}
 	applied.Voters = []domain.ReplicaID{other.ID}
-	misplaced, err := victim.getStore().CreateDatabase(other, applied, nil)
+	misplaced, err := targetNode.getStore().CreateDatabase(other, applied, nil)
 	require.NoError(t, err)
 	require.NoError(t, misplaced.DB.Close())
 
-	disk, path := victim.copyDisk(), victim.getStore().Files.GetStorePath(record.GetDirectoryName())
+	disk, path := targetNode.copyDisk(), targetNode.getStore().Files.GetStorePath(record.GetDirectoryName())
 	require.NoError(t, disk.RemoveAll(path))
-	_, err = vfs.Clone(disk, disk, victim.getStore().Files.GetStorePath(other.GetDirectoryName()), path)
+	_, err = vfs.Clone(disk, disk, targetNode.getStore().Files.GetStorePath(other.GetDirectoryName()), path)
 	require.NoError(t, err)
-	require.NoError(t, world.RemoveFile(disk, disk.PathJoin(path, victim.getStore().GetOwnerFileName(other))))
-	require.NoError(t, c.restartNode(victim, disk))
-	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+	require.NoError(t, world.RemoveFile(disk, disk.PathJoin(path, targetNode.getStore().GetOwnerFileName(other))))
+	require.NoError(t, c.restartNode(targetNode, disk))
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, leader, followers[1])
 }

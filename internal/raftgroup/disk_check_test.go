@@ -121,7 +121,7 @@ func TestIntactMajorityStartsWithoutTheOthers(t *testing.T) {
 	c.waitUntilApplied(followers[0], index)
 }
 
-func TestEmptiedWitnessesLearnTheMarkOfAStoppedNode(t *testing.T) {
+func TestEmptiedWitnessesLearnTheLSNOfAStoppedNode(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
 	oldDisk := followers[0].copyDisk()

@@ -25,7 +25,7 @@ func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
 	c.commitEntry(leader, []byte("acknowledged"))
 
 	// Only the leader has witnessed the write. It is absent during the check, and so is the
-	// other follower afterward, so that only the mark of a vote request can reveal the rollback.
+	// other follower afterward, so that only the LSN of a vote request can reveal the rollback.
 	c.isolateNode(leader)
 	require.NoError(t, c.restartNode(rolledBack, oldDisk))
 	c.waitUntil("the check passes", func() bool { return rolledBack.host.GetDisk() == diskID })
@@ -40,7 +40,7 @@ func TestRolledBackDiskIsRefusedByALateWitness(t *testing.T) {
 	require.True(t, rolledBack.hasQuarantine())
 }
 
-func TestDelayedMarkOfAnEarlierStartKeepsTheDisk(t *testing.T) {
+func TestDelayedLSNOfAnEarlierStartKeepsTheDisk(t *testing.T) {
 	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	restarted := followers[0]

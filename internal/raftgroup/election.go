@@ -182,11 +182,13 @@ func (e *elector) getAttestationLatency() time.Duration {
 	return min(e.getCoordinatorLatency(), minDistantLatency)
 }
 
-// resolveSplitVote takes a rival whose vote request of the current term this replica has refused. If this replica is a
-// candidate too, and the voters that answer are no quorum without rival, neither can win. The lower ID then campaigns at once.
-func (e *elector) resolveSplitVote(rival domain.ReplicaID) {
-	canVote := func(id domain.ReplicaID) bool { return id != rival && !e.loop.GetPath(id.GetNode()).IsSilent() }
-	if e.core.leader == 0 && e.core.hardState.GetVote() == uint64(e.core.ID) && e.core.ID < rival && !e.core.applied.HasQuorum(canVote) {
+// resolveSplitVote runs after this replica has refused the vote request of otherCandidate in the current term. If this replica
+// is a candidate too, and the voters that answer are no quorum without otherCandidate, neither can win. The lower ID then campaigns at once.
+func (e *elector) resolveSplitVote(otherCandidate domain.ReplicaID) {
+	canVote := func(id domain.ReplicaID) bool {
+		return id != otherCandidate && !e.loop.GetPath(id.GetNode()).IsSilent()
+	}
+	if e.core.leader == 0 && e.core.hardState.GetVote() == uint64(e.core.ID) && e.core.ID < otherCandidate && !e.core.applied.HasQuorum(canVote) {
 		e.scheduleElection(0)
 	}
 }

@@ -45,14 +45,14 @@ func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
 	for range lostEntryCount {
 		c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
 	}
-	c.crashWithoutMarks()
+	c.crashWithoutLSNs()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
 	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
 	return c
 }
 
-// crashWithoutMarks keeps the intact node from refusing the old disks as a late witness.
-func (c *forkedCluster) crashWithoutMarks() {
+// crashWithoutLSNs keeps the intact node from refusing the old disks as a late witness.
+func (c *forkedCluster) crashWithoutLSNs() {
 	c.RunFor(2 * maintenanceInterval)
 	c.isolateNode(c.intact)
 	c.intact.forgetOtherDisks()
@@ -207,7 +207,7 @@ func TestForkedReplicaIsRebuiltFromALeaderWithoutACommit(t *testing.T) {
 	index := c.commitEntry(c.intact, []byte("before the fork"))
 	oldDisk := rolledBack.copyDisk()
 	c.commitEntry(c.intact, []byte("lost"))
-	c.crashWithoutMarks()
+	c.crashWithoutLSNs()
 
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 		return to != third.id || !hasRaftType(message, raftpb.MsgApp)
@@ -235,17 +235,17 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3, rafthost.Options{})
 			_, followers := c.waitForLeader(c.nodes)
-			victim := followers[0]
-			victim.Run(func() {
-				if victim.getGroup().GetDatabase().RecordDamage(integrity.ErrDiverged); isStopped {
-					victim.host.GetGroupSet().StopDamagedGroups()
+			targetNode := followers[0]
+			targetNode.Run(func() {
+				if targetNode.getGroup().GetDatabase().RecordDamage(integrity.ErrDiverged); isStopped {
+					targetNode.host.GetGroupSet().StopDamagedGroups()
 				}
-				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
+				targetNode.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})
-			c.waitUntil("the replica is deleted", func() bool { return len(victim.getStore().ListReplicas()) == 0 })
+			c.waitUntil("the replica is deleted", func() bool { return len(targetNode.getStore().ListReplicas()) == 0 })
 			c.RunFor(time.Second)
-			require.NoError(t, victim.HaltError)
-			victim.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
+			require.NoError(t, targetNode.HaltError)
+			targetNode.findFile(t, raftstore.DivergedPrefix+"1", "*.sst")
 		})
 	}
 }
@@ -268,7 +268,7 @@ func TestForkIsFoundInAnEntryThatIsNotKnownToBeCommitted(t *testing.T) {
 		return to != c.intact.id || !ok || decoded.SenderCommit <= commitIndex
 	}
 	c.lostIndex = c.commitEntry(leader, []byte("lost"))
-	c.crashWithoutMarks()
+	c.crashWithoutLSNs()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
 	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
 	require.Equal(t, c.lostIndex, c.commitOtherEntries(1, 1))

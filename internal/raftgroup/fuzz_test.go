@@ -18,7 +18,7 @@ func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
 		&raftstore.DiskRecord{Format: raftstore.DiskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&raftstore.Manifest{CatalogVersion: 1, Replicas: []raftstore.ReplicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
-		&rollback.Record{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
+		&rollback.Record{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksLSNs: true},
 		&raftstore.AppliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
 	} {
 		f.Add(codec.Append(nil, seed))
@@ -32,7 +32,7 @@ func FuzzDiskRecords(f *testing.F) {
 }
 
 func FuzzMessages(f *testing.F) {
-	header := raftstore.PeerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: witness.DurableLSN{Disk: 5, Sequence: 6}}
+	header := raftstore.PeerHeader{Shard: 1, From: 2, To: 3, Term: 4, LSN: witness.DurableLSN{Disk: 5, Sequence: 6}}
 	for _, seed := range []codec.Coder{
 		&raftMessage{PeerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
 		&confirmMessage{PeerHeader: header, Number: 7, IsReply: true},

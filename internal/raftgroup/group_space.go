@@ -16,23 +16,23 @@ func (g *Group) canStoreEntries(id domain.ReplicaID) bool {
 	return id == g.ID || (g.peers.isPeerActive(id) && !g.sender.GetProgress(id).IsNeeded)
 }
 
-// hasSpace reports whether the replica can store entries, and is known to have at least floor free.
-func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
+// hasSpace reports whether the replica can store entries, and is known to have at least threshold free.
+func (g *Group) hasSpace(id domain.ReplicaID, threshold diskspace.FreeSpaceThreshold) bool {
 	if id == g.ID {
-		return !g.store.Space.GetUsage().IsBelow(floor)
+		return !g.store.Space.GetUsage().IsBelow(threshold)
 	}
 	known := g.peers.getPeer(id)
-	return g.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
+	return g.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(threshold)))
 }
 
 // IsNearFull reports whether the leader must refuse growth: a commit needs a voter that is near full, or its own disk has no room for the log.
 func (g *Group) IsNearFull() bool {
-	if g.store.Space.GetUsage().IsBelow(diskspace.FloorAppend) {
+	if g.store.Space.GetUsage().IsBelow(diskspace.ThresholdAppend) {
 		return true
 	}
 	hasNearFullVoter := g.store.Space.GetUsage().IsNearFull() ||
 		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return g.peers.getPeer(id).isNearFull && g.peers.isPeerActive(id) })
-	return hasNearFullVoter && !g.applied.HasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.FloorGrowth) })
+	return hasNearFullVoter && !g.applied.HasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.ThresholdGrowth) })
 }
 
 // GetFullestDisk returns the usage with the least free space among the voters that receive the leader's entries.
@@ -55,10 +55,10 @@ func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64)
 	const backlogDivisor = 4
 	known := g.peers.getPeer(id)
 	known.areEntriesWithheld = false
-	if known.usage.IsNearFloorAppend() && g.Shard != domain.CatalogShard {
-		hasQuorum := g.applied.HasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
+	if known.usage.IsNearThresholdAppend() && g.Shard != domain.CatalogShard {
+		hasQuorum := g.applied.HasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.ThresholdSnapshot) })
 		isTooLarge := previousIndex < g.applied.Index && g.store.GetLog().FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
-		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.FloorAppend) && (hasQuorum || isTooLarge)
+		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.ThresholdAppend) && (hasQuorum || isTooLarge)
 	}
 	return known.areEntriesWithheld
 }
@@ -93,11 +93,11 @@ func (g *Group) refuseEntries(message *raftMessage) bool {
 
 // transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.
 func (g *Group) transferIfOutOfSpace() {
-	if !g.isLeader || !g.store.Space.GetUsage().IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
+	if !g.isLeader || !g.store.Space.GetUsage().IsBelow(diskspace.ThresholdLeadership) || g.Shard == domain.CatalogShard {
 		return
 	}
 	for _, id := range g.applied.Voters {
-		if g.hasSpace(id, diskspace.FloorSnapshot) && !g.latencies.isSlowSuccessor(id.GetNode()) && g.transferrer.transferLeadership(id.GetNode()) {
+		if g.hasSpace(id, diskspace.ThresholdSnapshot) && !g.latencies.isSlowSuccessor(id.GetNode()) && g.transferrer.transferLeadership(id.GetNode()) {
 			return
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Set) registerPeerHandlers() {
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
 func (s *Set) findRecipient(header *raftstore.PeerHeader) *Group {
-	if !s.witness.AcceptLSN(header.From.GetNode(), header.Mark) {
+	if !s.witness.AcceptLSN(header.From.GetNode(), header.LSN) {
 		return nil
 	}
 	group := s.FindGroup(header.Shard)
@@ -132,7 +132,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		return
 	}
 	if g.forkDetector.checkHistory(message) {
-		g.commitGate.stepMessage(message.convertToProtobuf(), message.Mark)
+		g.commitGate.stepMessage(message.convertToProtobuf(), message.LSN)
 	}
 }
 

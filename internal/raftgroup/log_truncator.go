@@ -160,12 +160,12 @@ func (t *logTruncator) getSnapshotLogBytes(follower *peer, usedBytes int64) int6
 	if usage.TotalBytes == 0 {
 		return raftstore.DefaultLaggingLogBytes
 	}
-	availableBytes, floorBytes := usage.FreeBytes+usedBytes, usage.GetLowSpaceBytes()
+	availableBytes, thresholdBytes := usage.FreeBytes+usedBytes, usage.GetLowSpaceBytes()
 	if !follower.hasExceededLogLimit {
 		return availableBytes / 4
 	}
-	if availableBytes < 2*floorBytes {
-		floorBytes = usage.GetFloorBytes(diskspace.FloorGrowth)
+	if availableBytes < 2*thresholdBytes {
+		thresholdBytes = usage.GetThresholdBytes(diskspace.ThresholdGrowth)
 	}
-	return max(availableBytes/4, availableBytes-floorBytes/8*9)
+	return max(availableBytes/4, availableBytes-thresholdBytes/8*9)
 }

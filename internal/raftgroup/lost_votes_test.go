@@ -86,7 +86,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	copied.Crash()
 	c.allowLinksWithin(copied, stale, removed)
 	c.RunFor(time.Second)
-	stale.forgetOtherDisks() // A power loss takes the marks that it has not stored.
+	stale.forgetOtherDisks() // A power loss takes the LSNs that it has not stored.
 	c.restartOnCopy(copied, oldDisk)
 	c.RunFor(5 * time.Second)
 	stale.getGroup().SetPausedDatabase(nil)

@@ -35,7 +35,7 @@ type outbox struct {
 	offerSnapshot     func(to domain.ReplicaID)
 	readEntryChecksum func(index, term uint64) uint32
 	reportToObserver  func(*raftpb.Message)
-	resolveSplitVote  func(rival domain.ReplicaID)
+	resolveSplitVote  func(otherCandidate domain.ReplicaID)
 
 	durableTerm uint64
 	// deferredMessages wait for durableTerm to rise, in the order of their creation.

@@ -43,7 +43,7 @@ func (g *Group) isLaggingForSpace() bool {
 		s.fetcher.IsFetching() || s.store.HasRetiringDatabases() || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
-	return s.store.Alarms.IsActive(g.Shard, cluster.AlarmNoSpace) || s.store.Space.GetUsage().IsNearFloorAppend()
+	return s.store.Alarms.IsActive(g.Shard, cluster.AlarmNoSpace) || s.store.Space.GetUsage().IsNearThresholdAppend()
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
@@ -59,13 +59,13 @@ func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *raftstore.Database) boo
 	}
 	usage := g.store.Space.MeasureUsage(task)
 	const minSavedBytes = 256 << 10
-	if usage.IsNearFloorAppend() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
-		usage.HasFreeBytes(byteCount+byteCount/16+snapshot.GetSnapshotFloor(usage, byteCount)-ownBytes) {
+	if usage.IsNearThresholdAppend() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
+		usage.HasFreeBytes(byteCount+byteCount/16+snapshot.GetSnapshotThreshold(usage, byteCount)-ownBytes) {
 		return true
 	}
 	// The margin covers the error of the estimate, and the growth until the snapshot starts.
-	requiredBytes := byteCount + byteCount/16 + usage.GetFloorBytes(diskspace.FloorSnapshot)
-	return !usage.HasFreeBytes(byteCount+usage.GetFloorBytes(diskspace.FloorSnapshot)) && usage.HasFreeBytes(requiredBytes-ownBytes)
+	requiredBytes := byteCount + byteCount/16 + usage.GetThresholdBytes(diskspace.ThresholdSnapshot)
+	return !usage.HasFreeBytes(byteCount+usage.GetThresholdBytes(diskspace.ThresholdSnapshot)) && usage.HasFreeBytes(requiredBytes-ownBytes)
 }
 
 // isDatabaseRedundant reports whether a quorum of other voters has applied every entry that the replica has.

@@ -96,7 +96,7 @@ func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
 	index := c.commitEntry(c.intact, []byte("before the fork"))
 	oldDisk := rolledBack.copyDisk()
 	c.commitEntry(c.intact, []byte("lost"))
-	c.crashWithoutMarks()
+	c.crashWithoutLSNs()
 
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 		return to != stale.id || !hasRaftType(message, raftpb.MsgApp)
@@ -117,24 +117,24 @@ func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
 
 func TestDatabaseIsReopenedAgainIfItsOnlySourceIsStale(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
-	victim, stale := followers[0], followers[1]
+	targetNode, stale := followers[0], followers[1]
 	c.isolateNode(stale)
 	c.commitValues(leader, 70)
 	c.RunFor(3 * time.Second)
-	path := victim.findDatabaseFile(t, "*.sst")
-	stopVictim := func() {
-		victim.readFaults.FailReads(func(operation errorfs.Op) bool { return operation.Path == path })
-		c.waitUntil("the replica stops", func() bool { return victim.getGroup() == nil })
+	path := targetNode.findDatabaseFile(t, "*.sst")
+	stopTargetNode := func() {
+		targetNode.readFaults.FailReads(func(operation errorfs.Op) bool { return operation.Path == path })
+		c.waitUntil("the replica stops", func() bool { return targetNode.getGroup() == nil })
 	}
-	stopVictim()
-	victim.readFaults.RestoreReads()
-	c.waitUntilApplied(victim, c.commitEntry(leader, []byte("next")))
+	stopTargetNode()
+	targetNode.readFaults.RestoreReads()
+	c.waitUntilApplied(targetNode, c.commitEntry(leader, []byte("next")))
 
 	leader.Crash()
-	stopVictim()
+	stopTargetNode()
 	c.Filter = nil
 	c.RunFor(5 * time.Second)
-	victim.readFaults.RestoreReads()
+	targetNode.readFaults.RestoreReads()
 	c.waitForLeader(followers)
 }
 
@@ -148,16 +148,16 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 	require.NoError(t, c.restartNode(witnesses[0], vfs.NewCrashableMem()))
 	witnesses[0].getWitnesses = func() witness.Members { return witness.Members{Coordinators: []domain.NodeID{4, 5, 6}} }
 	c.waitUntil("the disk is verified", func() bool { return witnesses[0].host.GetDisk() != 0 })
-	require.True(t, witnesses[0].getRollbackState().LacksMarks)
+	require.True(t, witnesses[0].getRollbackState().LacksLSNs)
 	witnesses[0].getWitnesses = c.options.GetWitnesses
 	c.RunFor(time.Second)
 	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
 	c.waitForLeader(c.nodes)
 }
 
-// The power fails just after the catalog has listed node 7, and node 5 stays down. Node 4 has missed the marks of
+// The power fails just after the catalog has listed node 7, and node 5 stays down. Node 4 has missed the LSNs of
 // a rolled-back disk, so node 7 must get them from node 6.
-func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
+func TestNewCoordinatorGetsTheLSNsAfterAPowerLoss(t *testing.T) {
 	for name, changed := range map[string]witness.Members{
 		"added": {Coordinators: []domain.NodeID{4, 5, 6, 7}},
 		"moved": {Coordinators: []domain.NodeID{4, 5, 7}, LeavingCoordinators: []domain.NodeID{6}},

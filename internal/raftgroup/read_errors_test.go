@@ -31,30 +31,32 @@ func newOptionsWithoutCompactions(domain.ShardID) *engine.Options {
 
 func TestUnreadableFileCostsOnlyItsDatabase(t *testing.T) {
 	// Each action is the first to read the file, except where the scrub has to follow it.
-	actions := map[string]func(c *testCluster, victim *testNode){
-		"scrub":      func(*testCluster, *testNode) {},
-		"start":      func(c *testCluster, victim *testNode) { require.NoError(c.t, c.restartNode(victim, victim.copyDisk())) },
+	actions := map[string]func(c *testCluster, targetNode *testNode){
+		"scrub": func(*testCluster, *testNode) {},
+		"start": func(c *testCluster, targetNode *testNode) {
+			require.NoError(c.t, c.restartNode(targetNode, targetNode.copyDisk()))
+		},
 		"snapshot":   func(c *testCluster, _ *testNode) { c.Filter = nil },
-		"compaction": func(_ *testCluster, victim *testNode) { victim.Run(victim.getGroup().ReportGarbage) },
+		"compaction": func(_ *testCluster, targetNode *testNode) { targetNode.Run(targetNode.getGroup().ReportGarbage) },
 	}
 	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*", "OPTIONS-*"} {
 		for name, runAction := range actions {
 			for _, isInodeDamaged := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%s/inode=%t", pattern, name, isInodeDamaged), func(t *testing.T) {
 					t.Parallel()
-					c, victim, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
+					c, targetNode, others := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
 					if name == "snapshot" {
 						c.isolateNode(others[0])
 					}
-					c.commitValues(victim, 70)
+					c.commitValues(targetNode, 70)
 					c.RunFor(3 * time.Second)
-					path := victim.findDatabaseFile(t, pattern)
-					victim.readFaults.FailReads(func(operation errorfs.Op) bool {
+					path := targetNode.findDatabaseFile(t, pattern)
+					targetNode.readFaults.FailReads(func(operation errorfs.Op) bool {
 						return operation.Path == path && (isInodeDamaged || world.IsDataRead(operation))
 					})
-					runAction(c, victim)
-					c.requireRepaired(victim, cluster.AlarmDamaged, others...)
-					require.Positive(t, victim.getGeneration())
+					runAction(c, targetNode)
+					c.requireRepaired(targetNode, cluster.AlarmDamaged, others...)
+					require.Positive(t, targetNode.getGeneration())
 				})
 			}
 		}
@@ -102,14 +104,14 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 
 func TestDatabaseWithIntermittentReadErrorsIsReplaced(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
-	victim := followers[0]
-	path := victim.findDatabaseFile(t, "*.sst")
+	targetNode := followers[0]
+	path := targetNode.findDatabaseFile(t, "*.sst")
 	for expectedGeneration := range uint64(2) {
 		var hasFailed atomic.Bool
-		victim.readFaults.FailReads(func(operation errorfs.Op) bool { return operation.Path == path && !hasFailed.Swap(true) })
-		c.waitUntil("the replica stops", func() bool { return victim.getGroup() == nil })
-		c.waitUntilApplied(victim, c.commitEntry(leader, []byte("next")))
-		require.Equal(t, expectedGeneration, victim.getGeneration())
+		targetNode.readFaults.FailReads(func(operation errorfs.Op) bool { return operation.Path == path && !hasFailed.Swap(true) })
+		c.waitUntil("the replica stops", func() bool { return targetNode.getGroup() == nil })
+		c.waitUntilApplied(targetNode, c.commitEntry(leader, []byte("next")))
+		require.Equal(t, expectedGeneration, targetNode.getGeneration())
 	}
 }
 
@@ -144,14 +146,14 @@ func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 func TestMissingLogOfARetiredDatabaseCostsNoDisk(t *testing.T) {
 	for _, isRetired := range []bool{false, true} {
 		c, _, followers := startFilledCluster(t, 3, rafthost.Options{})
-		victim := followers[0]
-		victim.Run(func() {
-			databases, opened := victim.getStore(), &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: testShard + 1}}
+		targetNode := followers[0]
+		targetNode.Run(func() {
+			databases, opened := targetNode.getStore(), &raftstore.Database{Record: raftstore.ReplicaRecord{Shard: testShard + 1}}
 			databases.UseDatabase(opened, func() error { return raftstore.ErrLogRolledBack }, func(err error) { require.ErrorIs(t, err, raftstore.ErrLogRolledBack) })
 			if isRetired {
 				databases.RetireDatabase(opened, raftstore.Retention{})
 			}
 		})
-		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return victim.host.GetGroupSet().HasDiskFailed() }))
+		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return targetNode.host.GetGroupSet().HasDiskFailed() }))
 	}
 }

@@ -49,9 +49,9 @@ func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
 
 func TestFlushIntoAMissingDirectoryStartsARebuild(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
-	victim, flushed := followers[0], make(chan error, 1)
-	require.NoError(t, victim.disk.RemoveAll(path.Dir(victim.findDatabaseFile(t, "MANIFEST-*"))))
-	go func() { flushed <- victim.getGroup().GetDatabase().DB.Flush() }()
+	targetNode, flushed := followers[0], make(chan error, 1)
+	require.NoError(t, targetNode.disk.RemoveAll(path.Dir(targetNode.findDatabaseFile(t, "MANIFEST-*"))))
+	go func() { flushed <- targetNode.getGroup().GetDatabase().DB.Flush() }()
 	require.Eventually(t, func() bool { return len(flushed) > 0 }, 30*time.Second, time.Millisecond, "the flush has not returned")
-	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+	c.requireRepaired(targetNode, cluster.AlarmDamaged, leader, followers[1])
 }

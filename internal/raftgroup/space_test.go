@@ -165,14 +165,14 @@ func TestFailedMeasurementDoesNotCountAsFreeSpace(t *testing.T) {
 
 func TestGroupContinuesWithoutAReplicaThatIsOutOfSpace(t *testing.T) {
 	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: 1 << 10})
-	victim, others := c.waitForLeader(c.nodes)
-	getFreeBytes := victim.setFreeBytes(640 << 10)
+	targetNode, others := c.waitForLeader(c.nodes)
+	getFreeBytes := targetNode.setFreeBytes(640 << 10)
 	leader, _ := c.waitForLeader(others)
 	index := c.commitRandomBytes(leader, 2<<20)
 	require.Positive(t, getFreeBytes())
 	require.False(t, leader.getGroup().IsNearFull())
-	victim.setFreeBytes(smallDiskBytes)
-	c.waitUntilApplied(victim, index)
+	targetNode.setFreeBytes(smallDiskBytes)
+	c.waitUntilApplied(targetNode, index)
 }
 
 func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
@@ -180,17 +180,17 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 	for _, hasLeader := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_leader=", hasLeader), func(t *testing.T) {
 			c := startCluster(t, 3, rafthost.Options{MaxLogBytes: maxLogBytes})
-			victim, followers := c.waitForLeader(c.nodes)
+			targetNode, followers := c.waitForLeader(c.nodes)
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 				encoded, isRaft := message.(*raftgroup.RaftMessage)
 				return hasLeader && (!isRaft || len(encoded.Entries) == 0)
 			}
-			c.proposeEntry(victim, make([]byte, maxLogBytes))
-			index := c.proposeEntry(victim, make([]byte, maxLogBytes))
+			c.proposeEntry(targetNode, make([]byte, maxLogBytes))
+			index := c.proposeEntry(targetNode, make([]byte, maxLogBytes))
 			for range 20 { // The records stand for the writes of other shards.
-				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
+				targetNode.Run(func() { targetNode.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
 				c.RunFor(time.Second)
-				require.Less(t, victim.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+5)*maxLogBytes))
+				require.Less(t, targetNode.getStore().GetLog().GetSize(), int64((raftstore.LaggingLogFactor+5)*maxLogBytes))
 			}
 			c.isolateNode(followers[1])
 			c.waitUntilApplied(followers[0], index)
@@ -277,12 +277,12 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 func TestStalledReplicaDoesNotFillADiskThatIsNearFull(t *testing.T) {
 	const maxLogBytes = 512 << 10
 	c := startCluster(t, 3, rafthost.Options{MaxLogBytes: maxLogBytes})
-	victim, _ := c.waitForLeader(c.nodes)
-	c.isolateNode(victim)
-	c.proposeEntry(victim, []byte("uncommitted"))
-	getFreeBytes := victim.setFreeBytes(3 * maxLogBytes)
+	targetNode, _ := c.waitForLeader(c.nodes)
+	c.isolateNode(targetNode)
+	c.proposeEntry(targetNode, []byte("uncommitted"))
+	getFreeBytes := targetNode.setFreeBytes(3 * maxLogBytes)
 	for range 60 { // The records stand for the writes of other shards.
-		victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/16), nil) })
+		targetNode.Run(func() { targetNode.host.SetValue("filler", make([]byte, maxLogBytes/16), nil) })
 		c.RunFor(time.Second)
 		require.Positive(t, getFreeBytes())
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
-// voteGate withholds the votes and the vote requests of a replica until their mark is attested. A disk that
+// voteGate withholds the votes and the vote requests of a replica until their LSN is attested. A disk that
 // has lost one of them thus fails its check, and no replica votes twice in a term or leads it twice.
 type voteGate struct {
 	loop     *eventloop.Loop
@@ -21,9 +21,9 @@ type voteGate struct {
 	transmitRaftMessage func(*raftpb.Message)
 	extendElection      func(startTime time.Duration)
 
-	// withheld has waited for the attestation of mark since startTime. Its messages have one term.
+	// withheld has waited for the attestation of lsn since startTime. Its messages have one term.
 	withheld  []*raftpb.Message
-	mark      witness.DurableLSN
+	lsn       witness.DurableLSN
 	startTime time.Duration
 }
 
@@ -36,7 +36,7 @@ func (v *voteGate) withholdVote(message *raftpb.Message) bool {
 		return true
 	}
 	if len(v.withheld) == 0 || v.withheld[0].GetTerm() != message.GetTerm() {
-		v.withheld, v.mark, v.startTime = nil, *v.durableLSN, v.loop.GetTime()
+		v.withheld, v.lsn, v.startTime = nil, *v.durableLSN, v.loop.GetTime()
 	}
 	if !slices.ContainsFunc(v.withheld, func(other *raftpb.Message) bool { return other.GetTo() == message.GetTo() }) {
 		v.withheld = append(v.withheld, message)
@@ -54,8 +54,8 @@ func (v *voteGate) ReleaseAttested() {
 		v.withheld = nil
 		return
 	}
-	if !v.attester.IsAttested(v.mark, v) {
-		v.attester.RequestAttestation(v.mark, v)
+	if !v.attester.IsAttested(v.lsn, v) {
+		v.attester.RequestAttestation(v.lsn, v)
 		return
 	}
 	for _, message := range v.withheld {

@@ -26,7 +26,7 @@ import (
 
 const unwitnessedEntry = "on no witness"
 
-// copiedCluster has an acknowledged entry that only holder, which is down, still has. No mark covers it.
+// copiedCluster has an acknowledged entry that only holder, which is down, still has. No LSN covers it.
 type copiedCluster struct {
 	*testCluster
 	holder, copied, stale *testNode
@@ -213,8 +213,8 @@ func TestCopiesOfAllNodesElectALeader(t *testing.T) {
 	}
 }
 
-// The rollback is at the block level, so only the marks can show it.
-func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
+// The rollback is at the block level, so only the LSNs can show it.
+func TestWitnessCountsOnlyOnceItHasTheLSNs(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		t.Run(fmt.Sprint("wiped=", isWiped), func(t *testing.T) {
 			c, witnesses := startWitnessedCluster(t)
@@ -241,14 +241,14 @@ func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
 				c.restartNodes(witnesses[1])
 			}
 
-			// The other holder of the marks returns, but sends no periodic report.
+			// The other holder of the LSNs returns, but sends no periodic report.
 			rolledBack.Crash()
 			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 				report, isReport := message.(*witness.Report)
 				return !isReport || report.LSN.Disk != rolledBack.host.GetWitness().GetOwnLSN().Disk
 			}
 			c.restartNodes(witnesses[2])
-			c.waitUntil("the witness has the marks", func() bool { return !witnesses[1].host.IsSuspect() })
+			c.waitUntil("the witness has the LSNs", func() bool { return !witnesses[1].host.IsSuspect() })
 			witnesses[2].Crash()
 			c.restartNodes(rolledBack)
 			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)

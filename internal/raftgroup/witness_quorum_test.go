@@ -18,7 +18,7 @@ func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
 	for _, id := range ids {
 		node := &testNode{id: id}
 		require.NoError(c.t, c.restartNode(node, vfs.NewCrashableMem()))
-		c.waitUntil("the witness has the marks", func() bool { return !node.host.IsSuspect() })
+		c.waitUntil("the witness has the LSNs", func() bool { return !node.host.IsSuspect() })
 		nodes = append(nodes, node)
 	}
 	return nodes
@@ -36,7 +36,7 @@ func (c *testCluster) electsLeader(candidates []*testNode) bool {
 	return c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(candidates, (*testNode).isLeader) })
 }
 
-// Node 7 has replaced node 4 and has fetched the marks. The leader still lists the coordinators 4, 5 and 6.
+// Node 7 has replaced node 4 and has fetched the LSNs. The leader still lists the coordinators 4, 5 and 6.
 func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)
@@ -57,7 +57,7 @@ func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 }
 
 // The snapshot of the witness lacks no Raft state, since it has no replica.
-func TestWitnessThatLosesOnlyMarksIsSuspect(t *testing.T) {
+func TestWitnessThatLosesOnlyLSNsIsSuspect(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
 	witness := witnesses[0]
 	witness.bootRecord = &world.BootRecord{}

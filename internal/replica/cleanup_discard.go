@@ -11,7 +11,7 @@ const (
 	// covers maxDiscardLimit. Every maxDiscardLimit credits that accumulate sooner start an additional step.
 	minDiscardLimit = 128
 	maxDiscardLimit = 1024
-	// Small steps are spaced further apart, because each rewrites the marks of the scopes that it covers.
+	// Small steps are spaced further apart, because each rewrites the watermarks of the scopes that it covers.
 	idleDiscardInterval = 2 * time.Millisecond
 	busyDiscardInterval = 15 * time.Millisecond
 )

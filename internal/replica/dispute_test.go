@@ -99,13 +99,13 @@ func TestAlteredMetadataIsNeverUsed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			c.alterVersionNumber(false)
-			victim, others := c.leader, c.followers
-			request := newRequest(c, victim.service.findReplica(testShard).state.LastRevision)
-			require.NotEqual(t, wire.StatusOK, c.callNode(victim, request).GetHeader().Status)
-			c.waitUntil("the replica is rebuilt", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
+			targetNode, others := c.leader, c.followers
+			request := newRequest(c, targetNode.service.findReplica(testShard).state.LastRevision)
+			require.NotEqual(t, wire.StatusOK, c.callNode(targetNode, request).GetHeader().Status)
+			c.waitUntil("the replica is rebuilt", func() bool { return targetNode.hasAlarm(cluster.AlarmDamaged, true) })
 			c.waitForLeader(others)
 			c.RunFor(time.Second)
-			rebuilt, err := victim.service.findReplica(testShard).store.Get(testKey, cluster.MaxRevision)
+			rebuilt, err := targetNode.service.findReplica(testShard).store.Get(testKey, cluster.MaxRevision)
 			require.NoError(t, err)
 			require.Equal(t, c.readStoredVersion(), rebuilt)
 		})

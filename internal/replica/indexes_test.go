@@ -49,7 +49,7 @@ func TestBackfillWaitsForDiskSpaceAndContinuesAfterRestart(t *testing.T) {
 		require.Equal(t, wire.StatusOK, c.callNode(c.leader, request).GetHeader().Status)
 	}
 	for _, node := range c.listNodes() {
-		node.freeBytes.Store(uint64(diskspace.Usage{TotalBytes: testDiskBytes}.GetFloorBytes(diskspace.FloorGrowth) - 1))
+		node.freeBytes.Store(uint64(diskspace.Usage{TotalBytes: testDiskBytes}.GetThresholdBytes(diskspace.ThresholdGrowth) - 1))
 	}
 	c.RunFor(3 * time.Second)
 	c.publishIndexes(1, 2, testIndex)

@@ -53,7 +53,7 @@ func (b *reserveBudget) chargeUpdate(group *raftgroup.Group, write *wire.Write) 
 		return false
 	}
 	host, usage := b.service.host, group.GetFullestDisk()
-	totalBytes := usage.GetFloorBytes(diskspace.FloorGrowth)
+	totalBytes := usage.GetThresholdBytes(diskspace.ThresholdGrowth)
 	freeBytes := min(usage.FreeBytes, totalBytes)
 	// Renewals have a constant rate, so their history is on the disk already and does not grow.
 	if b.isLease(write) && freeBytes >= totalBytes/4 {

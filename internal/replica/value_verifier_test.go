@@ -121,18 +121,18 @@ func TestValueThatIsAlteredOnAllReplicasCostsOnlyItsKey(t *testing.T) {
 
 func TestReplicaWithAnAlteredKeyIsRebuilt(t *testing.T) {
 	c := startCluster(t)
-	version, victim := c.putCheckedValue(), c.followers[0]
-	db := victim.service.findReplica(testShard).db
+	version, targetNode := c.putCheckedValue(), c.followers[0]
+	db := targetNode.service.findReplica(testShard).db
 	value, err := engine.ReadValue(db, mvcc.EncodeRecordKey(&version))
 	require.NoError(t, err)
 	version.Key += "-altered"
 	require.NoError(t, db.Set(mvcc.EncodeRecordKey(&version), value))
 	request := &wire.ScanRequest{Target: testTarget, Span: testSpan, Revision: version.ModRevision, Limit: 2}
-	require.Equal(t, wire.StatusBusy, c.callNode(victim, request).GetHeader().Status)
-	c.waitUntil("the replica is rebuilt", func() bool { return victim.hasAlarm(cluster.AlarmDiverged, true) })
+	require.Equal(t, wire.StatusBusy, c.callNode(targetNode, request).GetHeader().Status)
+	c.waitUntil("the replica is rebuilt", func() bool { return targetNode.hasAlarm(cluster.AlarmDiverged, true) })
 	c.RunFor(2 * time.Second)
-	require.True(t, victim.hasAlarm(cluster.AlarmAlteredValue, true))
-	require.Len(t, c.callNode(victim, request).(*wire.ScanReply).KeyValues, 1)
+	require.True(t, targetNode.hasAlarm(cluster.AlarmAlteredValue, true))
+	require.Len(t, c.callNode(targetNode, request).(*wire.ScanReply).KeyValues, 1)
 }
 
 func newAlteredValue() []byte {

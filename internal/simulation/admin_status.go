@@ -69,15 +69,15 @@ func injectAllowedStop(s *simulation, task *eventloop.Task) bool {
 	}) || s.isStopping {
 		return false
 	}
-	victims := []*machine{drawVictim(s)}
+	targetNodes := []*machine{drawTargetNode(s)}
 	// A catalog that grows from three to five depends on one zone while it has four members.
 	canGrow := len(s.getState().Shards[0].Replicas) < 5 && len(s.listMachines(cluster.RoleCoordinator)) >= 5
-	if zone := victims[0].Zone; s.hasZones && !canGrow {
-		victims = slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Zone != zone })
+	if zone := targetNodes[0].Zone; s.hasZones && !canGrow {
+		targetNodes = slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Zone != zone })
 	}
-	s.crashMachines(victims...)
-	gateway := excludeMachines(s.listMachines(cluster.RoleGateway), victims...)[0].process
+	s.crashMachines(targetNodes...)
+	gateway := excludeMachines(s.listMachines(cluster.RoleGateway), targetNodes...)[0].process
 	task.RunParallel(len(keys), func(task *eventloop.Task, index int) { checkWritable(s, task, gateway, keys[index]) })
-	s.restartMachines(victims...)
+	s.restartMachines(targetNodes...)
 	return true
 }

@@ -64,39 +64,39 @@ func injectAlteredMessages(s *simulation, task *eventloop.Task) (hasAltered bool
 // injectAlteredValues alters values of one replica under valid block checksums. Another node may start with
 // an empty disk at the same time, and then needs a snapshot.
 func injectAlteredValues(s *simulation, task *eventloop.Task) bool {
-	victim, shardID, id := drawIntactReplica(s)
-	if victim == nil || shardID == domain.CatalogShard {
+	targetNode, shardID, id := drawIntactReplica(s)
+	if targetNode == nil || shardID == domain.CatalogShard {
 		return false
 	}
-	victims, appliedIndex, alteredCount := []*machine{victim}, victim.process.Host.FindGroup(shardID).GetAppliedIndex(), 0
-	s.crashMachines(victim)
-	if directory, err := findDatabase(victim.fs, id); err == nil {
-		alteredCount = alterStoredValues(s, victim.fs, directory)
+	targetNodes, appliedIndex, alteredCount := []*machine{targetNode}, targetNode.process.Host.FindGroup(shardID).GetAppliedIndex(), 0
+	s.crashMachines(targetNode)
+	if directory, err := findDatabase(targetNode.fs, id); err == nil {
+		alteredCount = alterStoredValues(s, targetNode.fs, directory)
 	}
-	hasOtherCopies := waitUntilOthersHaveApplied(s, task, victim, shardID, appliedIndex)
+	hasOtherCopies := waitUntilOthersHaveApplied(s, task, targetNode, shardID, appliedIndex)
 	if shard := s.getState().FindShard(shardID); shard != nil && hasOtherCopies {
 		if other := drawElement(s.random, s.listReplicaMachines(shard)...); canLoseDisk(s, other) {
 			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
-			victims = append(victims, other)
+			targetNodes = append(targetNodes, other)
 		}
 	}
-	victim.hasDamage = true
-	defer func() { victim.hasDamage = false }()
-	s.restartMachines(victims...)
+	targetNode.hasDamage = true
+	defer func() { targetNode.hasDamage = false }()
+	s.restartMachines(targetNodes...)
 	s.world.AlterMessage = func(message wire.Message, data []byte) {
 		const recordReplyKind = 57 // Its recipient verifies it.
 		if message.GetKind() != recordReplyKind && bytes.Contains(data, []byte(alteredText)) {
-			s.reportViolation(RuleDivergence, "an altered value left node %d in a %T", victim.ID, message)
+			s.reportViolation(RuleDivergence, "an altered value left node %d in a %T", targetNode.ID, message)
 		}
 	}
 	defer func() { s.world.AlterMessage = nil }()
 	s.waitUntil(task, "the repair of altered values", func() bool {
 		task.Sleep(time.Second / 4)
-		rows, err := dumpReplica(victim.fs.CrashClone(vfs.CrashCloneCfg{}), id)
-		if group := victim.process.Host.FindGroup(shardID); victim.process.Host.GetDisk() == 0 || (err != nil && group != nil && group.ID == id) {
+		rows, err := dumpReplica(targetNode.fs.CrashClone(vfs.CrashCloneCfg{}), id)
+		if group := targetNode.process.Host.FindGroup(shardID); targetNode.process.Host.GetDisk() == 0 || (err != nil && group != nil && group.ID == id) {
 			return false
 		}
-		return !hasActiveAlarm(victim) && !slices.ContainsFunc(rows, func(row string) bool { return bytes.Contains([]byte(row), []byte(alteredText)) })
+		return !hasActiveAlarm(targetNode) && !slices.ContainsFunc(rows, func(row string) bool { return bytes.Contains([]byte(row), []byte(alteredText)) })
 	})
 	return alteredCount > 0
 }

@@ -21,30 +21,30 @@ func init() {
 }
 
 // injectCopiedDirectory stops a minority of a group, and crashes all nodes right after the next commit, so
-// that no mark may cover it. Another member gets a copy of its directory from before that commit. It and the
+// that no LSN may cover it. Another member gets a copy of its directory from before that commit. It and the
 // minority are a majority without the entry, whose holders start late and campaign slowly.
 func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
-	victim, stale, holders := splitGroup(s, shard)
-	if !canLoseDisk(s, victim) || shard.IsReconfiguring() {
+	targetNode, stale, holders := splitGroup(s, shard)
+	if !canLoseDisk(s, targetNode) || shard.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)
-	copied := copyDiskBeforeCommit(s, task, victim, shard)
+	copied := copyDiskBeforeCommit(s, task, targetNode, shard)
 	if copied == nil {
 		s.restartMachines(stale...)
 		return false
 	}
 	s.crashMachines(excludeMachines(s.machines, stale...)...)
-	disk := victim.verifiedDisk
-	victim.fs, victim.mayReplaceDisk = copied, true
-	victim.fileIdentity++
+	disk := targetNode.verifiedDisk
+	targetNode.fs, targetNode.mayReplaceDisk = copied, true
+	targetNode.fileIdentity++
 	s.restartMachines(excludeMachines(s.machines, holders...)...)
 	task.Sleep(drawStartGap(s))
 	if s.drawChance(0.5) {
-		s.crashMachines(victim)
-		victim.fileIdentity += s.random.IntN(2)
-		s.restartMachines(victim)
+		s.crashMachines(targetNode)
+		targetNode.fileIdentity += s.random.IntN(2)
+		s.restartMachines(targetNode)
 		task.Sleep(drawStartGap(s))
 	}
 	undo := s.network.addDelayRule(2*time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
@@ -54,11 +54,11 @@ func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
 	waitDuringFault(s, task)
 	undo()
 	checkAllKeysWritable(s, task)
-	discardSuspectDisk(s, victim, disk)
+	discardSuspectDisk(s, targetNode, disk)
 	return true
 }
 
-// discardSuspectDisk ends a fault that took writes from disk. A delayed mark could otherwise make m replace it during the next fault.
+// discardSuspectDisk ends a fault that took writes from disk. A delayed LSN could otherwise make m replace it during the next fault.
 func discardSuspectDisk(s *simulation, m *machine, disk domain.DiskID) {
 	crashAndReplaceDisk(s, m, vfs.NewCrashableMem())
 	s.lostDisks[disk], m.mayReplaceDisk = true, false
@@ -85,28 +85,28 @@ func injectCopiesOfAllDirectories(s *simulation, task *eventloop.Task) bool {
 func injectOldDiskWithWipedWitness(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	wiped, stale, _ := splitGroup(s, catalog)
-	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || catalog.IsReconfiguring() {
+	targetNode := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, targetNode) || !canLoseDisk(s, wiped) || catalog.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)
-	old := copyStoppedDisk(s, task, victim, nil)
+	old := copyStoppedDisk(s, task, targetNode, nil)
 	if old == nil {
 		s.restartMachines(stale...)
 		return false
 	}
-	crashAndReplaceDisk(s, victim, old)
+	crashAndReplaceDisk(s, targetNode, old)
 	task.Sleep(witnessDelay)
 	crashAndReplaceDisk(s, wiped, vfs.NewCrashableMem())
 	reached := append([]*machine{wiped}, stale...)
 	s.restartMachines(reached...)
 	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(domain.CatalogShard) != nil })
 	// The coordinators that it reaches are cut off too, or they would relay its queries to the others.
-	side := append(reached, victim)
+	side := append(reached, targetNode)
 	undo := s.network.partitionMachines(side, excludeMachines(s.machines, side...))
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	task.Sleep(drawStartGap(s))
 	undo()
-	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return targetNode.verifiedDisk != 0 })
 	return true
 }

@@ -36,21 +36,21 @@ func drawIntactReplica(s *simulation) (*machine, domain.ShardID, domain.ReplicaI
 // shouldLoseDisk, another node starts with an empty disk before anything has noticed the damage.
 func injectLatentDamage(s *simulation, task *eventloop.Task, shouldLoseDisk bool) bool {
 	awaitRandomMessage(s, task)
-	victim, shard, id := drawIntactReplica(s)
-	if victim == nil {
+	targetNode, shard, id := drawIntactReplica(s)
+	if targetNode == nil {
 		return false
 	}
-	victims, appliedIndex := []*machine{victim}, victim.process.Host.FindGroup(shard).GetAppliedIndex()
-	s.crashMachines(victim)
-	isDamaged := damageDatabase(s, victim.fs, id)
-	if shouldLoseDisk && waitUntilOthersHaveApplied(s, task, victim, shard, appliedIndex) {
-		if other := drawElement(s.random, s.listReplicaMachines(drawGroupOf(s, victim))...); canLoseDisk(s, other) {
+	targetNodes, appliedIndex := []*machine{targetNode}, targetNode.process.Host.FindGroup(shard).GetAppliedIndex()
+	s.crashMachines(targetNode)
+	isDamaged := damageDatabase(s, targetNode.fs, id)
+	if shouldLoseDisk && waitUntilOthersHaveApplied(s, task, targetNode, shard, appliedIndex) {
+		if other := drawElement(s.random, s.listReplicaMachines(drawGroupOf(s, targetNode))...); canLoseDisk(s, other) {
 			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
-			victims = append(victims, other)
+			targetNodes = append(targetNodes, other)
 		}
 	}
-	s.restartMachines(victims...)
-	waitForDamageRepair(s, task, victim)
+	s.restartMachines(targetNodes...)
+	waitForDamageRepair(s, task, targetNode)
 	return isDamaged
 }
 
@@ -66,11 +66,11 @@ func waitUntilOthersHaveApplied(s *simulation, task *eventloop.Task, stopped *ma
 }
 
 // waitForDamageRepair takes a machine that has just started with a damaged file.
-func waitForDamageRepair(s *simulation, task *eventloop.Task, victim *machine) {
-	victim.hasDamage = true
-	defer func() { victim.hasDamage = false }()
+func waitForDamageRepair(s *simulation, task *eventloop.Task, targetNode *machine) {
+	targetNode.hasDamage = true
+	defer func() { targetNode.hasDamage = false }()
 	s.waitUntil(task, "a scrub and the repair of the damage", func() bool {
-		return victim.process != nil && victim.process.Host.GetStatistics().Scrub.PassCount > 0 && !hasActiveAlarm(victim)
+		return targetNode.process != nil && targetNode.process.Host.GetStatistics().Scrub.PassCount > 0 && !hasActiveAlarm(targetNode)
 	})
 }
 

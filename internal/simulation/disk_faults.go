@@ -60,20 +60,20 @@ func crashAndReplaceDisk(s *simulation, m *machine, fs *vfs.MemFS) {
 }
 
 func injectLostDisk(s *simulation, task *eventloop.Task) bool {
-	victim := awaitRandomMessage(s, task)
-	if !canLoseDisk(s, victim) {
+	targetNode := awaitRandomMessage(s, task)
+	if !canLoseDisk(s, targetNode) {
 		return false
 	}
 	fs := vfs.NewCrashableMem()
 	if s.drawChance(0.3) {
-		fs = victim.fs.CrashClone(vfs.CrashCloneCfg{})
+		fs = targetNode.fs.CrashClone(vfs.CrashCloneCfg{})
 		if err := damageLog(fs); err != nil {
 			panic(err)
 		}
 	}
-	crashAndReplaceDisk(s, victim, fs)
+	crashAndReplaceDisk(s, targetNode, fs)
 	task.Sleep(s.drawSkewedDuration(3 * time.Second))
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	return true
 }
 
@@ -93,9 +93,9 @@ func damageLog(fs vfs.FS) error {
 
 // injectNearFullDisks makes the disks of a shard report so little free space that it refuses puts.
 func injectNearFullDisks(s *simulation, task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(s.drawDataShard())
+	targetNodes := s.listReplicaMachines(s.drawDataShard())
 	setFreeSpace := func(byteCount uint64) {
-		for _, m := range victims {
+		for _, m := range targetNodes {
 			m.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: byteCount})
 		}
 	}
@@ -111,15 +111,15 @@ func injectNearFullDisks(s *simulation, task *eventloop.Task) bool {
 
 // injectCrashInLogWrite crashes a node between two file operations of one write to its log.
 func injectCrashInLogWrite(s *simulation, task *eventloop.Task) bool {
-	victim := drawVictim(s)
-	p, remainingCount, hasCrashed := victim.process, 1+s.random.IntN(40), false
+	targetNode := drawTargetNode(s)
+	p, remainingCount, hasCrashed := targetNode.process, 1+s.random.IntN(40), false
 	if p == nil {
 		return false
 	}
 	s.awaitCallback(task, time.Second, func(done func()) {
 		p.beforeFileOperation = func(errorfs.OpKind) {
 			if remainingCount--; remainingCount == 0 && !p.isStopped {
-				s.crashMachines(victim)
+				s.crashMachines(targetNode)
 				hasCrashed = true
 				done()
 			}
@@ -127,7 +127,7 @@ func injectCrashInLogWrite(s *simulation, task *eventloop.Task) bool {
 	})
 	if p.beforeFileOperation = nil; hasCrashed {
 		waitDuringFault(s, task)
-		s.restartMachines(victim)
+		s.restartMachines(targetNode)
 	}
 	return hasCrashed
 }
@@ -155,28 +155,28 @@ func checkRecoveryWithDeadNode(s *simulation, task *eventloop.Task, crashAllNode
 func injectOldDisk(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	members := s.listReplicaMachines(shard)
-	victim := drawElement(s.random, members...)
-	if !canLoseDisk(s, victim) {
+	targetNode := drawElement(s.random, members...)
+	if !canLoseDisk(s, targetNode) {
 		return false
 	}
 	// The system detects only a rollback that a reachable witness saw, so their messages must arrive.
 	s.world.LossRate, s.world.DelayRate = 0, 0
 	defer func() { s.world.Conditions = s.conditions }()
-	s.crashMachines(victim)
-	old := victim.fs.CrashClone(vfs.CrashCloneCfg{})
-	s.restartMachines(victim)
-	s.waitUntil(task, "a restarted node to verify its disk", func() bool { return victim.process.Host.GetDisk() != 0 })
+	s.crashMachines(targetNode)
+	old := targetNode.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.restartMachines(targetNode)
+	s.waitUntil(task, "a restarted node to verify its disk", func() bool { return targetNode.process.Host.GetDisk() != 0 })
 	task.Sleep(witnessDelay)
 
 	leader := s.findLeader(shard)
-	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(members, leader, victim))
+	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(members, leader, targetNode))
 	task.Sleep(s.world.DrawDuration(0, 400*time.Millisecond))
-	crashAndReplaceDisk(s, victim, old)
+	crashAndReplaceDisk(s, targetNode, old)
 	s.crashMachines(leader)
 	undo()
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	waitDuringFault(s, task)
 	s.restartMachines(leader)
-	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return targetNode.verifiedDisk != 0 })
 	return true
 }

@@ -33,22 +33,22 @@ const (
 // injectDivergence adds a key to one replica, with valid checksums, and may have a second replica copy it.
 // It then waits until the replicas agree.
 func injectDivergence(s *simulation, task *eventloop.Task) bool {
-	victim, shardID, id := drawIntactReplica(s)
-	if victim == nil {
+	targetNode, shardID, id := drawIntactReplica(s)
+	if targetNode == nil {
 		return false
 	}
 	// The operator's replacements would soon end the divergence without any comparison.
 	s.clients.isCheckingRecovery = s.drawChance(0.5)
 	defer func() { s.clients.isCheckingRecovery = false }()
 	shard := s.getState().FindShard(shardID)
-	s.crashMachines(victim)
-	directory, err := findDatabase(victim.fs, id)
+	s.crashMachines(targetNode)
+	directory, err := findDatabase(targetNode.fs, id)
 	if err == nil {
-		editDatabase(victim.fs, directory, func(db *pebble.DB) error { return db.Set([]byte(divergentKey), nil, pebble.NoSync) })
+		editDatabase(targetNode.fs, directory, func(db *pebble.DB) error { return db.Set([]byte(divergentKey), nil, pebble.NoSync) })
 	}
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	if other := drawElement(s.random, shard.Replicas...).ID; other != id {
-		pair := []*machine{victim, s.getMachine(other.GetNode())}
+		pair := []*machine{targetNode, s.getMachine(other.GetNode())}
 		undo := s.network.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
 		rebuildReplicas(s, task, partitionedRebuildTimeout, shardID, other)
 		undo()

@@ -80,8 +80,8 @@ func drawGroup(s *simulation) *cluster.Shard {
 	return &shards[s.random.IntN(len(shards))]
 }
 
-// drawVictim prefers leaders.
-func drawVictim(s *simulation) *machine {
+// drawTargetNode prefers leaders.
+func drawTargetNode(s *simulation) *machine {
 	if s.drawChance(0.5) {
 		return s.findLeader(drawGroup(s))
 	}
@@ -89,7 +89,7 @@ func drawVictim(s *simulation) *machine {
 }
 
 func injectPartition(s *simulation, task *eventloop.Task) bool {
-	side := []*machine{drawVictim(s)}
+	side := []*machine{drawTargetNode(s)}
 	others := excludeMachines(s.machines, side...)
 	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	side, others = slices.Concat(side, others[:s.random.IntN(len(others)/2)]), others[len(others)/2*s.random.IntN(2):]
@@ -160,9 +160,9 @@ func injectLossyNetwork(s *simulation, task *eventloop.Task) bool {
 }
 
 func injectSlowLinks(s *simulation, task *eventloop.Task) bool {
-	victim, direction := drawVictim(s).ID, s.random.IntN(3)
+	targetNode, direction := drawTargetNode(s).ID, s.random.IntN(3)
 	defer s.network.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to domain.NodeID, _ wire.Message) bool {
-		return (from == victim && direction != 0) || (to == victim && direction != 1)
+		return (from == targetNode && direction != 0) || (to == targetNode && direction != 1)
 	})()
 	waitDuringFault(s, task)
 	return true
@@ -186,11 +186,11 @@ func deliverDisconnect(s *simulation, m, peer *machine) {
 
 func injectDisconnects(s *simulation, task *eventloop.Task) bool {
 	for range 1 + s.random.IntN(4) {
-		victim := drawVictim(s)
+		targetNode := drawTargetNode(s)
 		for _, m := range s.machines {
 			if s.drawChance(0.7) {
-				deliverDisconnect(s, m, victim)
-				deliverDisconnect(s, victim, m)
+				deliverDisconnect(s, m, targetNode)
+				deliverDisconnect(s, targetNode, m)
 			}
 		}
 		task.Sleep(s.drawSkewedDuration(time.Second / 2))
@@ -199,19 +199,19 @@ func injectDisconnects(s *simulation, task *eventloop.Task) bool {
 }
 
 func injectPause(s *simulation, task *eventloop.Task) bool {
-	victim := drawVictim(s)
-	if victim.process == nil {
+	targetNode := drawTargetNode(s)
+	if targetNode.process == nil {
 		return false
 	}
 	duration := s.world.DrawDuration(0, drawElement(s.random, 100*time.Millisecond, 2*time.Second))
-	s.logger.Debug("pausing", "node", victim.ID, "duration", duration)
-	victim.process.runner.Pause(duration)
+	s.logger.Debug("pausing", "node", targetNode.ID, "duration", duration)
+	targetNode.process.runner.Pause(duration)
 	task.Sleep(duration)
 	return true
 }
 
 func injectSlowDisk(s *simulation, task *eventloop.Task) bool {
-	p := drawVictim(s).process
+	p := drawTargetNode(s).process
 	if p == nil || p.Host == nil {
 		return false
 	}
@@ -249,29 +249,29 @@ func injectTransfers(s *simulation, task *eventloop.Task) bool {
 
 // crashTemporarily either kills processes, whose peers see their connections close, or cuts their
 // power, which peers notice only by silence.
-func crashTemporarily(s *simulation, task *eventloop.Task, victims ...*machine) {
-	s.crashMachines(victims...)
+func crashTemporarily(s *simulation, task *eventloop.Task, targetNodes ...*machine) {
+	s.crashMachines(targetNodes...)
 	if s.drawChance(0.5) {
-		undo := s.network.blockLinks(s.machines, victims)
+		undo := s.network.blockLinks(s.machines, targetNodes)
 		waitDuringFault(s, task)
 		undo()
 	} else {
-		for _, victim := range victims {
+		for _, targetNode := range targetNodes {
 			for _, m := range s.machines {
-				deliverDisconnect(s, m, victim)
+				deliverDisconnect(s, m, targetNode)
 			}
 		}
 		waitDuringFault(s, task)
 	}
-	for _, index := range s.random.Perm(len(victims)) {
-		s.restartMachines(victims[index])
-		task.Sleep(s.drawSkewedDuration(time.Second / time.Duration(len(victims))))
+	for _, index := range s.random.Perm(len(targetNodes)) {
+		s.restartMachines(targetNodes[index])
+		task.Sleep(s.drawSkewedDuration(time.Second / time.Duration(len(targetNodes))))
 	}
 }
 
 // awaitRandomMessage aims the next fault at the middle of some exchange, which may be a rare one.
 func awaitRandomMessage(s *simulation, task *eventloop.Task) (participant *machine) {
-	kind, participant := drawElement(s.random, s.network.seenKinds...), drawVictim(s)
+	kind, participant := drawElement(s.random, s.network.seenKinds...), drawTargetNode(s)
 	s.network.awaitMessage(task, time.Second/2, func(from, to domain.NodeID, message wire.Message) bool {
 		if message.GetKind() == kind {
 			participant = s.getMachine(drawElement(s.random, from, to))
@@ -301,8 +301,8 @@ func injectClusterCrash(s *simulation, task *eventloop.Task) bool {
 }
 
 func injectGracefulRestart(s *simulation, task *eventloop.Task) bool {
-	victim := drawVictim(s)
-	p := victim.process
+	targetNode := drawTargetNode(s)
+	p := targetNode.process
 	if p == nil {
 		return false
 	}
@@ -313,14 +313,14 @@ func injectGracefulRestart(s *simulation, task *eventloop.Task) bool {
 		s.clients.scheduleRequest(drawElement(s.random, keys...))
 		task.Sleep(10 * time.Millisecond)
 	}
-	if victim.process != p {
+	if targetNode.process != p {
 		return false
 	}
-	victim.downCount++
-	isClosed := s.closeProcess(victim)
+	targetNode.downCount++
+	isClosed := s.closeProcess(targetNode)
 	s.waitUntil(task, "a process to close its files", func() bool { return *isClosed })
-	victim.fs = victim.fs.CrashClone(vfs.CrashCloneCfg{})
+	targetNode.fs = targetNode.fs.CrashClone(vfs.CrashCloneCfg{})
 	task.Sleep(s.drawSkewedDuration(time.Second))
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	return true
 }

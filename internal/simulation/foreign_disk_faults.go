@@ -23,28 +23,28 @@ func init() {
 // injectForeignDisks runs members of one group on the disks that they had in another cluster with the same
 // cluster file, until they halt or the operator stops them. They then get their own disks back.
 func injectForeignDisks(s *simulation, task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(drawGroup(s))
-	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
-	victimCount := 1
+	targetNodes := s.listReplicaMachines(drawGroup(s))
+	s.random.Shuffle(len(targetNodes), func(i, j int) { targetNodes[i], targetNodes[j] = targetNodes[j], targetNodes[i] })
+	targetNodeCount := 1
 	// A node that starts without a cluster, and reaches only a foreign majority of the coordinators, joins them.
 	if s.injectorCount == 1 && !s.coordinatorsHaveStorage && s.drawChance(0.3) {
 		s.waitUntil(task, "all nodes to have joined", func() bool {
 			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process != nil && m.process.Loop.GetClusterID() == 0 })
 		})
-		victimCount = 2
+		targetNodeCount = 2
 	}
-	victims = victims[:victimCount]
+	targetNodes = targetNodes[:targetNodeCount]
 	foreignMachines := runForeignCluster(s)
-	if slices.ContainsFunc(victims, func(m *machine) bool { return int(m.ID) > len(foreignMachines) || m.hasForeignProcess }) {
+	if slices.ContainsFunc(targetNodes, func(m *machine) bool { return int(m.ID) > len(foreignMachines) || m.hasForeignProcess }) {
 		return false
 	}
-	s.crashMachines(victims...)
+	s.crashMachines(targetNodes...)
 	var processes []*process
-	for _, victim := range victims {
-		victim.hasForeignProcess = true
-		processes = append(processes, startOnForeignDisk(s, victim.ID, foreignMachines[victim.ID-1].fs))
+	for _, targetNode := range targetNodes {
+		targetNode.hasForeignProcess = true
+		processes = append(processes, startOnForeignDisk(s, targetNode.ID, foreignMachines[targetNode.ID-1].fs))
 	}
-	if victimCount == 1 {
+	if targetNodeCount == 1 {
 		restarted := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 		s.crashMachines(restarted)
 		s.restartMachines(restarted)
@@ -54,9 +54,9 @@ func injectForeignDisks(s *simulation, task *eventloop.Task) bool {
 	})
 	for index, p := range processes {
 		s.closeNode(p.runner, p.Node, func() {})
-		victims[index].hasForeignProcess = false
+		targetNodes[index].hasForeignProcess = false
 	}
-	s.restartMachines(victims...)
+	s.restartMachines(targetNodes...)
 	return true
 }
 

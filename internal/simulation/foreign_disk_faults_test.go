@@ -12,7 +12,7 @@ func TestConcurrentForeignDisksCloseTheirFiles(t *testing.T) {
 	selected := drawScenario(1)
 	selected.injectorCount = 2
 	result := runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
-		// Gateways are no victims, so at least two injections draw the same machine.
+		// Gateways are no target nodes, so at least two injections draw the same machine.
 		task.RunParallel(len(s.machines), func(task *eventloop.Task, _ int) { injectForeignDisks(s, task) })
 		s.runWorkload(task)
 	})

@@ -148,12 +148,12 @@ func (w *ingestWorkload) findFinishedCommand() *ingestCommand {
 
 // freezeView keeps the catalog's changes from a gateway or a storage node, with or without the sequencer.
 func (w *ingestWorkload) freezeView(task *eventloop.Task) {
-	victim := drawElement(w.random, w.listMachines(drawElement(w.random, cluster.RoleGateway, cluster.RoleGateway, cluster.RoleStorage))...)
-	if victim.HasRole(cluster.RoleGateway) && w.drawChance(0.5) {
-		defer w.network.partitionMachines([]*machine{victim}, w.listMachines(cluster.RoleCoordinator))()
+	targetNode := drawElement(w.random, w.listMachines(drawElement(w.random, cluster.RoleGateway, cluster.RoleGateway, cluster.RoleStorage))...)
+	if targetNode.HasRole(cluster.RoleGateway) && w.drawChance(0.5) {
+		defer w.network.partitionMachines([]*machine{targetNode}, w.listMachines(cluster.RoleCoordinator))()
 	} else {
 		defer w.network.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
-			return to == victim.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
+			return to == targetNode.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
 		})()
 	}
 	task.Sleep(w.world.DrawDuration(0, 4*time.Second))

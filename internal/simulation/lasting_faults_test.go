@@ -61,9 +61,9 @@ func runOnScenario(t *testing.T, seed uint64, selected scenario, body func(topol
 	return result
 }
 
-// checkPartition checks P8 while victim is cut off from peers.
-func (c topology) checkPartition(task *eventloop.Task, victim *machine, peers []*machine) {
-	checkRecovery(c.simulation, task, &linkPattern{core: excludeMachines(c.machines, victim), undoes: []func(){c.network.partitionMachines([]*machine{victim}, peers)}})
+// checkPartition checks P8 while targetNode is cut off from peers.
+func (c topology) checkPartition(task *eventloop.Task, targetNode *machine, peers []*machine) {
+	checkRecovery(c.simulation, task, &linkPattern{core: excludeMachines(c.machines, targetNode), undoes: []func(){c.network.partitionMachines([]*machine{targetNode}, peers)}})
 }
 
 func TestLeaderTransfersWorkThatItCannotFinish(t *testing.T) {

@@ -54,16 +54,16 @@ func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 func drawLinkPattern(s *simulation, hasSlowCore bool) *linkPattern {
 	pattern := &linkPattern{core: s.machines}
 	for range drawElement(s.random, 1, 3, 4*len(s.machines)) {
-		smaller := &linkPattern{core: excludeMachines(pattern.core, drawVictim(s))}
+		smaller := &linkPattern{core: excludeMachines(pattern.core, drawTargetNode(s))}
 		if smaller.hasAllMajorities(s) {
 			pattern = smaller
 		}
 	}
 	s.logger.Debug("lasting link faults", "core", listIDs(pattern.core))
-	for _, victim := range excludeMachines(s.machines, pattern.core...) {
+	for _, targetNode := range excludeMachines(s.machines, pattern.core...) {
 		for _, peers := range drawPeerSets(s) {
 			if s.drawChance(0.6) {
-				pattern.undoes = append(pattern.undoes, degradeLinks(s, victim, excludeMachines(peers, victim)))
+				pattern.undoes = append(pattern.undoes, degradeLinks(s, targetNode, excludeMachines(peers, targetNode)))
 			}
 		}
 	}
@@ -77,7 +77,7 @@ func drawLinkPattern(s *simulation, hasSlowCore bool) *linkPattern {
 	return pattern
 }
 
-// drawPeerSets returns sets of machines whose links to a victim fail alike: all, each role, or each machine.
+// drawPeerSets returns sets of machines whose links to a target node fail alike: all, each role, or each machine.
 func drawPeerSets(s *simulation) [][]*machine {
 	return drawElement(s.random,
 		[][]*machine{s.machines},
@@ -85,27 +85,27 @@ func drawPeerSets(s *simulation) [][]*machine {
 		slices.Collect(slices.Chunk(s.machines, 1)), slices.Collect(slices.Chunk(s.machines, 1)))
 }
 
-func degradeLinks(s *simulation, victim *machine, peers []*machine) (undo func()) {
+func degradeLinks(s *simulation, targetNode *machine, peers []*machine) (undo func()) {
 	switch s.random.IntN(6) {
 	case 0:
-		return s.network.blockLinks([]*machine{victim}, peers)
+		return s.network.blockLinks([]*machine{targetNode}, peers)
 	case 1:
-		return s.network.blockLinks(peers, []*machine{victim})
+		return s.network.blockLinks(peers, []*machine{targetNode})
 	case 2:
-		return s.network.partitionMachines([]*machine{victim}, peers)
+		return s.network.partitionMachines([]*machine{targetNode}, peers)
 	case 3:
-		return refuseConnections(s, victim, peers)
+		return refuseConnections(s, targetNode, peers)
 	}
 	delay := s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4))
 	if s.drawChance(0.7) {
-		return delayLinks(s, victim, peers, delay)
+		return delayLinks(s, targetNode, peers, delay)
 	}
 	// A delay that rises in steps causes no silence, so a leader behind it keeps its followers.
 	const step = 200 * time.Millisecond
-	steps := &linkPattern{undoes: []func(){delayLinks(s, victim, peers, delay%step)}}
+	steps := &linkPattern{undoes: []func(){delayLinks(s, targetNode, peers, delay%step)}}
 	timer := s.driver.Loop.RunEvery(step, func() {
 		if delay -= step; delay >= 0 {
-			steps.undoes = append(steps.undoes, delayLinks(s, victim, peers, step))
+			steps.undoes = append(steps.undoes, delayLinks(s, targetNode, peers, step))
 		}
 	})
 	steps.undoes = append(steps.undoes, timer.Stop)
@@ -113,12 +113,12 @@ func degradeLinks(s *simulation, victim *machine, peers []*machine) (undo func()
 }
 
 // refuseConnections is a partition in which both ends see their dials fail.
-func refuseConnections(s *simulation, victim *machine, peers []*machine) (undo func()) {
-	undoPartition := s.network.partitionMachines([]*machine{victim}, peers)
+func refuseConnections(s *simulation, targetNode *machine, peers []*machine) (undo func()) {
+	undoPartition := s.network.partitionMachines([]*machine{targetNode}, peers)
 	timer := s.driver.Loop.RunEvery(drawElement(s.random, 100*time.Millisecond, time.Second), func() {
 		for _, peer := range peers {
-			deliverDisconnect(s, victim, peer)
-			deliverDisconnect(s, peer, victim)
+			deliverDisconnect(s, targetNode, peer)
+			deliverDisconnect(s, peer, targetNode)
 		}
 	})
 	return func() {
@@ -127,13 +127,13 @@ func refuseConnections(s *simulation, victim *machine, peers []*machine) (undo f
 	}
 }
 
-// delayLinks adds exactly delay to each message between victim and peers, so messages stay in order.
-func delayLinks(s *simulation, victim *machine, peers []*machine, delay time.Duration) (undo func()) {
-	s.logger.Debug("delaying links", "node", victim.ID, "peers", listIDs(peers), "delay", delay)
+// delayLinks adds exactly delay to each message between targetNode and peers, so messages stay in order.
+func delayLinks(s *simulation, targetNode *machine, peers []*machine, delay time.Duration) (undo func()) {
+	s.logger.Debug("delaying links", "node", targetNode.ID, "peers", listIDs(peers), "delay", delay)
 	addDelay := func(delta time.Duration) {
 		for _, peer := range peers {
-			s.network.linkDelays[victim.ID][peer.ID] += delta
-			s.network.linkDelays[peer.ID][victim.ID] += delta
+			s.network.linkDelays[targetNode.ID][peer.ID] += delta
+			s.network.linkDelays[peer.ID][targetNode.ID] += delta
 		}
 	}
 	addDelay(delay)

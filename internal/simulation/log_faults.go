@@ -27,10 +27,10 @@ func init() {
 
 const logDirectory = dataDirectory + "/store/wal"
 
-// crashBeforeLogSyncs crashes each of victims when it next syncs its log, and then passes that write to
-// onCrash. It crashes the victims that write nothing after a timeout.
-func crashBeforeLogSyncs(s *simulation, task *eventloop.Task, victims []*machine, onCrash func(*machine, *world.UnsyncedWrite) error) {
-	remaining := slices.Clone(victims)
+// crashBeforeLogSyncs crashes each of targetNodes when it next syncs its log, and then passes that write to
+// onCrash. It crashes the target nodes that write nothing after a timeout.
+func crashBeforeLogSyncs(s *simulation, task *eventloop.Task, targetNodes []*machine, onCrash func(*machine, *world.UnsyncedWrite) error) {
+	remaining := slices.Clone(targetNodes)
 	crashBeforeSync := func(m *machine) error {
 		path, err := waltest.FindNewestSegment(m.fs, logDirectory)
 		if err != nil {
@@ -45,7 +45,7 @@ func crashBeforeLogSyncs(s *simulation, task *eventloop.Task, victims []*machine
 		s.result.Counts["interrupted log syncs"]++
 		return onCrash(m, write)
 	}
-	for _, m := range victims {
+	for _, m := range targetNodes {
 		if p := m.process; p != nil {
 			p.beforeFileOperation = func(kind errorfs.OpKind) {
 				if kind != errorfs.OpFileSyncData || p.isStopped || !slices.Contains(remaining, m) {
@@ -61,38 +61,38 @@ func crashBeforeLogSyncs(s *simulation, task *eventloop.Task, victims []*machine
 	s.crashMachines(remaining...)
 }
 
-// crashWithTornWrites cuts the power of victims while a random part of the sectors of a log write is on the disk.
-func crashWithTornWrites(s *simulation, task *eventloop.Task, victims []*machine) {
-	crashBeforeLogSyncs(s, task, victims, func(m *machine, write *world.UnsyncedWrite) error {
+// crashWithTornWrites cuts the power of targetNodes while a random part of the sectors of a log write is on the disk.
+func crashWithTornWrites(s *simulation, task *eventloop.Task, targetNodes []*machine) {
+	crashBeforeLogSyncs(s, task, targetNodes, func(m *machine, write *world.UnsyncedWrite) error {
 		return errors.Join(write.DropSectors(s.random, 0.5), write.CopyFileTo(m.fs))
 	})
 }
 
 func injectTornLogWrites(s *simulation, task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(drawGroup(s))
-	crashWithTornWrites(s, task, victims)
+	targetNodes := s.listReplicaMachines(drawGroup(s))
+	crashWithTornWrites(s, task, targetNodes)
 	waitDuringFault(s, task)
-	s.restartMachines(victims...)
+	s.restartMachines(targetNodes...)
 	return true
 }
 
 // injectFailedLogSync makes the nodes of a group exit on a failed sync. They restart with the page cache,
 // which holds that write as clean pages, and lose it in a later power loss.
 func injectFailedLogSync(s *simulation, task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(drawGroup(s))
+	targetNodes := s.listReplicaMachines(drawGroup(s))
 	var writes []*world.UnsyncedWrite
-	crashBeforeLogSyncs(s, task, victims, func(m *machine, write *world.UnsyncedWrite) error {
+	crashBeforeLogSyncs(s, task, targetNodes, func(m *machine, write *world.UnsyncedWrite) error {
 		m.fs, writes = write.FS, append(writes, write)
 		return nil
 	})
-	s.restartMachines(victims...)
+	s.restartMachines(targetNodes...)
 	waitDuringFault(s, task)
 	for _, write := range writes {
 		if err := write.DropSectors(s.random, drawElement(s.random, 0.5, 1)); err != nil {
 			panic(err)
 		}
 	}
-	crashTemporarily(s, task, victims...)
+	crashTemporarily(s, task, targetNodes...)
 	return len(writes) > 0
 }
 
@@ -102,30 +102,30 @@ func injectDamagedLogTail(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	leader := s.findLeader(shard)
 	followers := excludeMachines(s.listReplicaMachines(shard), leader)
-	victim, damage := drawElement(s.random, followers...), drawElement(s.random, waltest.TailDamages...)
-	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(followers, victim))
+	targetNode, damage := drawElement(s.random, followers...), drawElement(s.random, waltest.TailDamages...)
+	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(followers, targetNode))
 	task.Sleep(s.world.DrawDuration(0, 100*time.Millisecond))
 	s.network.awaitMessage(task, 300*time.Millisecond, func(from, _ domain.NodeID, message wire.Message) bool {
 		return from == leader.ID && message.GetKind() == (*wire.WriteReply)(nil).GetKind()
 	})
-	if undo(); !canLoseDisk(s, victim) {
+	if undo(); !canLoseDisk(s, targetNode) {
 		return false
 	}
-	s.logger.Debug("damaging the end of a log", "node", victim.ID, "kind", damage.Name)
-	cached := world.CopyWithPageCache(victim.fs)
-	if s.crashMachines(leader, victim); s.drawChance(0.5) {
-		victim.fs = cached
+	s.logger.Debug("damaging the end of a log", "node", targetNode.ID, "kind", damage.Name)
+	cached := world.CopyWithPageCache(targetNode.fs)
+	if s.crashMachines(leader, targetNode); s.drawChance(0.5) {
+		targetNode.fs = cached
 	}
-	if err := damage.DamageLog(victim.fs, logDirectory); err != nil {
+	if err := damage.DamageLog(targetNode.fs, logDirectory); err != nil {
 		panic(err)
 	}
-	disk := victim.verifiedDisk
-	victim.mayReplaceDisk = true
-	s.restartMachines(victim)
+	disk := targetNode.verifiedDisk
+	targetNode.mayReplaceDisk = true
+	s.restartMachines(targetNode)
 	task.Sleep(s.world.DrawDuration(0, 4*time.Second))
 	s.restartMachines(leader)
-	s.waitUntil(task, "a node with a damaged log to verify a disk", func() bool { return victim.process.Host.GetDisk() != 0 })
+	s.waitUntil(task, "a node with a damaged log to verify a disk", func() bool { return targetNode.process.Host.GetDisk() != 0 })
 	checkAllKeysWritable(s, task)
-	discardSuspectDisk(s, victim, disk)
+	discardSuspectDisk(s, targetNode, disk)
 	return true
 }

@@ -219,10 +219,10 @@ func (w *lossyWorkload) checkExpiry(task *eventloop.Task, spans []keyspace.Span,
 // crashAtRandomSteps crashes one of candidates after a random number of its messages, or a random delay.
 func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*machine) {
 	for range w.random.IntN(4) {
-		victim, stepCount := drawElement(w.random, candidates...), w.random.IntN(1<<w.random.IntN(8))
+		targetNode, stepCount := drawElement(w.random, candidates...), w.random.IntN(1<<w.random.IntN(8))
 		if w.drawChance(0.5) {
 			w.network.awaitMessage(task, time.Second, func(from, _ domain.NodeID, _ wire.Message) bool {
-				if from == victim.ID {
+				if from == targetNode.ID {
 					stepCount--
 				}
 				return stepCount < 0
@@ -230,9 +230,9 @@ func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*m
 		} else {
 			task.Sleep(w.drawSkewedDuration(time.Second))
 		}
-		w.crashMachines(victim)
+		w.crashMachines(targetNode)
 		task.Sleep(w.drawSkewedDuration(200 * time.Millisecond))
-		w.restartMachines(victim)
+		w.restartMachines(targetNode)
 	}
 }
 
@@ -293,8 +293,8 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		if _, err := w.callRecoverShard(task, gateways[0].process, request); err == nil {
 			w.failTask(task, ruleRecovery, "shard %d has a recovery plan although it has a majority", shard.ID)
 		}
-		request.IsFilling = request.IsEmpty && w.drawChance(0.7)
-		w.hasAllKeys = request.IsFilling
+		request.IsRestoring = request.IsEmpty && w.drawChance(0.7)
+		w.hasAllKeys = request.IsRestoring
 		liveWatches, members := w.watchAllKeys(gateways[1].process, oldRevision), w.listReplicaMachines(shard)
 		w.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		survivors, lost := members[:len(members)/2], members[len(members)/2:]
@@ -352,13 +352,13 @@ func (w *lossyWorkload) breaksOtherShard(id domain.ShardID, lost []*machine) boo
 	})
 }
 
-// replaceShard returns the shard's spans once its successor leads. Meanwhile, victims crash.
-func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]domain.Revision, victims []*machine) []keyspace.Span {
+// replaceShard returns the shard's spans once its successor leads. Meanwhile, targetNodes crash.
+func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]domain.Revision, targetNodes []*machine) []keyspace.Span {
 	var reply admin.ShardRecovery
 	task.RunParallel(2, func(task *eventloop.Task, index int) {
 		if index == 1 {
 			w.network.awaitMessage(task, convergenceTimeout, func(domain.NodeID, domain.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
-			w.crashAtRandomSteps(task, victims)
+			w.crashAtRandomSteps(task, targetNodes)
 			return
 		}
 		w.waitUntil(task, "the recovery to be accepted", func() bool {

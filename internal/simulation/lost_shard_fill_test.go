@@ -51,16 +51,16 @@ func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Reques
 // the operator tries to move the keys, and coordinators and storage nodes crash.
 func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Recovery) {
 	for _, recovery := range recoveries {
-		if !recovery.IsFilling {
+		if !recovery.IsRestoring {
 			continue
 		}
-		victims := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
+		targetNodes := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
 		sendRequest := func(operation ingest.Operation, objects []domain.KeyValue) {
 			task.RunParallel(2, func(task *eventloop.Task, index int) {
 				if index == 0 {
 					w.requireDataCall(task, ingest.Request{Operation: operation, Shard: recovery.Shard, KeyValues: objects})
 				} else if w.drawChance(0.3) {
-					w.crashAtRandomSteps(task, victims)
+					w.crashAtRandomSteps(task, targetNodes)
 				}
 			})
 		}
@@ -95,7 +95,7 @@ func (w *lossyWorkload) startFill(task *eventloop.Task) (ingest.Request, []keysp
 	w.hasAllKeys = true
 	w.crashMachines(members[len(members)/2:]...)
 	task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
-	spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
+	spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsRestoring: true}, nil, members[:1])
 	w.restartMachines(members[len(members)/2:]...)
 	w.isPaused = true
 	w.waitUntil(task, "all requests to end", func() bool { return isSettled(w.simulation) })

@@ -77,7 +77,7 @@ func injectRandomMoveFault(s *simulation, task *eventloop.Task) bool {
 }
 
 func injectMoveFault(s *simulation, task *eventloop.Task, selected moveFault) bool {
-	move, victim, ok := awaitMoveStep(s, task, selected.step)
+	move, targetNode, ok := awaitMoveStep(s, task, selected.step)
 	if !ok {
 		return false
 	}
@@ -89,17 +89,17 @@ func injectMoveFault(s *simulation, task *eventloop.Task, selected moveFault) bo
 	}
 	switch selected.role {
 	case roleSourceLeader:
-		victim = s.findLeader(source)
+		targetNode = s.findLeader(source)
 	case roleDestinationLeader:
-		victim = s.findLeader(destination)
+		targetNode = s.findLeader(destination)
 	case roleGateway:
-		victim = drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
+		targetNode = drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 	}
-	s.logger.Debug("failing a party to a move", "move", move.ID, "fault", selected, "node", victim.ID)
+	s.logger.Debug("failing a party to a move", "move", move.ID, "fault", selected, "node", targetNode.ID)
 	if selected.isCrash {
-		crashTemporarily(s, task, victim)
+		crashTemporarily(s, task, targetNode)
 	} else {
-		defer s.network.partitionMachines([]*machine{victim}, excludeMachines(s.machines, victim))()
+		defer s.network.partitionMachines([]*machine{targetNode}, excludeMachines(s.machines, targetNode))()
 		waitDuringFault(s, task)
 	}
 	return true
@@ -114,15 +114,15 @@ func injectLostDestination(s *simulation, task *eventloop.Task) bool {
 	if !ok || s.changesShards {
 		return false
 	}
-	victims := s.listReplicaMachines(state.FindShard(move.Destination))
+	targetNodes := s.listReplicaMachines(state.FindShard(move.Destination))
 	for _, id := range []domain.ShardID{domain.CatalogShard, move.Source} {
 		shard := state.FindShard(id)
-		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || shard.IsReconfiguring() || !isRepaired(s) {
+		if len(excludeMachines(s.listReplicaMachines(shard), targetNodes...)) <= len(shard.Replicas)/2 || shard.IsReconfiguring() || !isRepaired(s) {
 			return false
 		}
 	}
-	s.crashMachines(victims...)
-	defer s.restartMachines(victims...)
+	s.crashMachines(targetNodes...)
+	defer s.restartMachines(targetNodes...)
 	s.waitUntil(task, "the source to finish a move whose destination is down", func() bool {
 		current := s.getState().FindMove(move.ID)
 		return current == nil || current.IsSourceFinished

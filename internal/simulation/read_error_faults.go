@@ -20,20 +20,20 @@ func init() {
 // injectUnreadableFile fails every read of one file of a database from a start of its node until the file is unused.
 func injectUnreadableFile(s *simulation, task *eventloop.Task) bool {
 	awaitRandomMessage(s, task)
-	victim, _, id := drawIntactReplica(s)
-	if victim == nil {
+	targetNode, _, id := drawIntactReplica(s)
+	if targetNode == nil {
 		return false
 	}
-	s.crashMachines(victim)
-	path := drawDatabaseFile(s, victim.fs, id)
+	s.crashMachines(targetNode)
+	path := drawDatabaseFile(s, targetNode.fs, id)
 	isInodeDamaged := s.drawChance(0.5)
-	s.logger.Debug("failing the reads of a file", "node", victim.ID, "path", path, "is_inode_damaged", isInodeDamaged)
-	victim.readFaults.FailReads(func(operation errorfs.Op) bool {
+	s.logger.Debug("failing the reads of a file", "node", targetNode.ID, "path", path, "is_inode_damaged", isInodeDamaged)
+	targetNode.readFaults.FailReads(func(operation errorfs.Op) bool {
 		return operation.Path == path && (isInodeDamaged || world.IsDataRead(operation))
 	})
-	defer victim.readFaults.RestoreReads()
-	s.restartMachines(victim)
-	waitForDamageRepair(s, task, victim)
+	defer targetNode.readFaults.RestoreReads()
+	s.restartMachines(targetNode)
+	waitForDamageRepair(s, task, targetNode)
 	return path != ""
 }
 
@@ -41,25 +41,25 @@ func injectUnreadableFile(s *simulation, task *eventloop.Task) bool {
 // replicas may all stop, and must return without a source for a rebuild.
 func injectTransientReadErrors(s *simulation, task *eventloop.Task) bool {
 	awaitRandomMessage(s, task)
-	victims := s.listReplicaMachines(drawGroup(s))
+	targetNodes := s.listReplicaMachines(drawGroup(s))
 	isRestarting := s.drawChance(0.5) // A start reads every database.
 	if isRestarting {
-		s.crashMachines(victims...)
+		s.crashMachines(targetNodes...)
 	}
-	for _, m := range victims {
+	for _, m := range targetNodes {
 		m.readFaults.FailReads(func(operation errorfs.Op) bool {
 			return world.IsDataRead(operation) && strings.Contains(operation.Path, "/replica-")
 		})
 	}
 	if isRestarting {
-		s.restartMachines(victims...)
+		s.restartMachines(targetNodes...)
 	}
 	waitDuringFault(s, task)
-	for _, m := range victims {
+	for _, m := range targetNodes {
 		m.readFaults.RestoreReads()
 	}
 	s.waitUntil(task, "the replicas to return after read errors", func() bool {
-		return !slices.ContainsFunc(victims, func(m *machine) bool { return m.process == nil || hasActiveAlarm(m) })
+		return !slices.ContainsFunc(targetNodes, func(m *machine) bool { return m.process == nil || hasActiveAlarm(m) })
 	})
 	return true
 }

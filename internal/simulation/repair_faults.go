@@ -26,17 +26,17 @@ func init() {
 // of the repair that the previous loss started.
 func injectDiskLossAtRepairStep(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
-	victim := drawElement(s.random, s.listReplicaMachines(shard)...)
-	if !canLoseDisk(s, victim) {
+	targetNode := drawElement(s.random, s.listReplicaMachines(shard)...)
+	if !canLoseDisk(s, targetNode) {
 		return false
 	}
-	for count := 2 + s.random.IntN(4); count > 0 && victim.verifiedDisk != 0 && isRepairedExcept(s, victim.ID); count-- {
-		crashAndReplaceDisk(s, victim, vfs.NewCrashableMem())
+	for count := 2 + s.random.IntN(4); count > 0 && targetNode.verifiedDisk != 0 && isRepairedExcept(s, targetNode.ID); count-- {
+		crashAndReplaceDisk(s, targetNode, vfs.NewCrashableMem())
 		task.Sleep(s.drawSkewedDuration(time.Second))
-		s.restartMachines(victim)
+		s.restartMachines(targetNode)
 		awaitRepairStep(s, task, shard.ID)
 	}
-	s.waitUntil(task, "the repair after repeated disk losses", func() bool { return isRepaired(s) || !isRepairedExcept(s, victim.ID) })
+	s.waitUntil(task, "the repair after repeated disk losses", func() bool { return isRepaired(s) || !isRepairedExcept(s, targetNode.ID) })
 	return true
 }
 
@@ -61,60 +61,60 @@ func awaitRepairStep(s *simulation, task *eventloop.Task, shard domain.ShardID) 
 func injectCrashLoop(s *simulation, task *eventloop.Task) bool {
 	candidates := s.listMachines(drawElement(s.random, cluster.RoleStorage, cluster.RoleStorage, cluster.RoleCoordinator))
 	s.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	victims := candidates[:drawElement(s.random, 1, 2, 2)]
+	targetNodes := candidates[:drawElement(s.random, 1, 2, 2)]
 	uptime, downtime := s.world.DrawDuration(0, 3*time.Second), drawElement(s.random, 10*time.Millisecond, time.Second/2)
 	// Without the operator and other faults, every new replica is the controller's choice.
 	isChecked := s.injectorCount == 1 && !s.changesShards && s.tuning.Placement.PenaltyResetAge > time.Minute
 	if s.deadNodeTimeout < 5*time.Second && (isChecked || s.drawChance(0.3)) {
 		downtime = s.deadNodeTimeout + time.Second
 	}
-	runCrashLoop(s, task, victims, uptime, downtime, isChecked)
+	runCrashLoop(s, task, targetNodes, uptime, downtime, isChecked)
 	return true
 }
 
-func runCrashLoop(s *simulation, task *eventloop.Task, victims []*machine, uptime, downtime time.Duration, isChecked bool) {
+func runCrashLoop(s *simulation, task *eventloop.Task, targetNodes []*machine, uptime, downtime time.Duration, isChecked bool) {
 	if isChecked {
 		s.clients.isCheckingRecovery = true
 		defer func() { s.clients.isCheckingRecovery = false }()
 	}
-	for _, victim := range victims {
-		s.crashMachines(victim)
+	for _, targetNode := range targetNodes {
+		s.crashMachines(targetNode)
 		task.Sleep(downtime)
 	}
 	for count := 2 + s.random.IntN(2); ; count-- {
 		before, repairCount := s.getState(), s.result.Counts["log: replacing a replica"]
-		s.restartMachines(victims...)
+		s.restartMachines(targetNodes...)
 		task.Sleep(uptime)
 		if isChecked && repairCount == s.result.Counts["log: replacing a replica"] {
-			checkMovesToVictims(s, before, victims, uptime)
+			checkMovesToTargetNodes(s, before, targetNodes, uptime)
 		}
 		if count == 1 || s.isStopping {
 			return
 		}
-		s.crashMachines(victims...)
+		s.crashMachines(targetNodes...)
 		task.Sleep(downtime)
 	}
 }
 
-// checkMovesToVictims checks the changes since a state in which all victims were known to be down: no group has
+// checkMovesToTargetNodes checks the changes since a state in which all target nodes were known to be down: no group has
 // come to depend on them, and none whose penalty exceeds uptime has received a replica.
-func checkMovesToVictims(s *simulation, before *cluster.State, victims []*machine, uptime time.Duration) {
-	if slices.ContainsFunc(victims, func(m *machine) bool {
+func checkMovesToTargetNodes(s *simulation, before *cluster.State, targetNodes []*machine, uptime time.Duration) {
+	if slices.ContainsFunc(targetNodes, func(m *machine) bool {
 		return before.FindNode(m.ID) == nil || !before.FindNode(m.ID).Failures.Penalty.IsFailing
 	}) {
 		return
 	}
 	s.result.Counts["crash cycles checked"]++
-	dependsOnVictims := func(shard *cluster.Shard) bool {
-		others := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(victims, s.getMachine(id.GetNode())) })
+	dependsOnTargetNodes := func(shard *cluster.Shard) bool {
+		others := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(targetNodes, s.getMachine(id.GetNode())) })
 		return 2*len(others) <= len(shard.ListVoters())
 	}
 	for _, shard := range s.getState().Shards {
 		previous := before.FindShard(shard.ID)
-		if (dependsOnVictims(&shard) && !dependsOnVictims(previous)) || slices.ContainsFunc(victims, func(m *machine) bool {
+		if (dependsOnTargetNodes(&shard) && !dependsOnTargetNodes(previous)) || slices.ContainsFunc(targetNodes, func(m *machine) bool {
 			return before.FindNode(m.ID).Failures.Penalty.Delay > uptime && shard.HasReplicaOn(m.ID) && !previous.HasReplicaOn(m.ID)
 		}) {
-			s.reportViolation(RuleHarmfulMove, "shard %d has the replicas %x, although nodes %v are in a crash loop", shard.ID, shard.ListVoters(), listIDs(victims))
+			s.reportViolation(RuleHarmfulMove, "shard %d has the replicas %x, although nodes %v are in a crash loop", shard.ID, shard.ListVoters(), listIDs(targetNodes))
 		}
 	}
 }

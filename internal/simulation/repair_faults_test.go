@@ -29,7 +29,7 @@ func TestCrashLoopsBesideSpareNodes(t *testing.T) {
 			t.Parallel()
 			selected := drawScenario(seed)
 			if selected.storageNodeCount == 0 {
-				selected.coordinatorsHaveStorage = false // The victims would be a majority of the catalog, which could record no failure.
+				selected.coordinatorsHaveStorage = false // The target nodes would be a majority of the catalog, which could record no failure.
 			}
 			selected.storageNodeCount, selected.replicaCount, selected.shardCount, selected.deadNodeTimeout = 5, 3, 4, 2*time.Second
 			selected.changesShards, selected.isBalancerEnabled = false, true

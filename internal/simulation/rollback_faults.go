@@ -23,8 +23,8 @@ func init() {
 // members or all other nodes may start late.
 func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
-	victim, stale, holders := splitGroup(s, shard)
-	if !canLoseDisk(s, victim) {
+	targetNode, stale, holders := splitGroup(s, shard)
+	if !canLoseDisk(s, targetNode) {
 		return false
 	}
 	if s.drawChance(0.2) {
@@ -32,12 +32,12 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 	}
 	s.crashMachines(stale...)
 	task.Sleep(s.drawSkewedDuration(2 * time.Second))
-	snapshot := victim.fs.CrashClone(vfs.CrashCloneCfg{})
+	snapshot := targetNode.fs.CrashClone(vfs.CrashCloneCfg{})
 	kind := drawElement(s.random, raftpb.MsgStorageApply, raftpb.MsgStorageApply, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp)
 	remainingCount := 1 + s.random.IntN(6)
 	if kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
 		leader := s.findLeader(shard)
-		if successors := excludeMachines(append(slices.Clone(holders), victim), leader); len(successors) > 0 {
+		if successors := excludeMachines(append(slices.Clone(holders), targetNode), leader); len(successors) > 0 {
 			transferLeadership(s, shard.ID, leader, drawElement(s.random, successors...).ID)
 		}
 		remainingCount = 1
@@ -55,23 +55,23 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 	})
 	undo()
 	task.Sleep(s.drawSkewedDuration(4 * s.world.MaxLatency))
-	if !canLoseDisk(s, victim) {
+	if !canLoseDisk(s, targetNode) {
 		s.restartMachines(stale...)
 		return false
 	}
 
-	late := drawElement(s.random, nil, holders, holders, excludeMachines(excludeMachines(s.machines, victim), stale...))
-	disk := victim.verifiedDisk
-	s.crashMachines(victim)
+	late := drawElement(s.random, nil, holders, holders, excludeMachines(excludeMachines(s.machines, targetNode), stale...))
+	disk := targetNode.verifiedDisk
+	s.crashMachines(targetNode)
 	s.crashMachines(late...)
-	victim.fs, victim.mayReplaceDisk = snapshot, true
-	s.restartMachines(victim)
+	targetNode.fs, targetNode.mayReplaceDisk = snapshot, true
+	s.restartMachines(targetNode)
 	s.restartMachines(stale...)
 	task.Sleep(drawStartGap(s))
 	restartInAnyOrder(s, task, late)
-	s.waitUntil(task, "a rolled-back node to verify a disk", func() bool { return victim.process.Host.GetDisk() != 0 })
+	s.waitUntil(task, "a rolled-back node to verify a disk", func() bool { return targetNode.process.Host.GetDisk() != 0 })
 	checkAllKeysWritable(s, task)
-	discardSuspectDisk(s, victim, disk)
+	discardSuspectDisk(s, targetNode, disk)
 	return true
 }
 

@@ -39,9 +39,9 @@ func injectSequencerChurn(s *simulation, task *eventloop.Task) bool {
 			allocateRevisions(s, drawElement(s.random, callers...).process, drawRevisionCount(s), 2)
 			task.Sleep(s.drawSkewedDuration(20 * time.Millisecond))
 		}
-		if victim := drawElement(s.random, coordinators...); s.drawChance(0.4) {
-			s.crashMachines(victim)
-			s.restartMachines(victim)
+		if targetNode := drawElement(s.random, coordinators...); s.drawChance(0.4) {
+			s.crashMachines(targetNode)
+			s.restartMachines(targetNode)
 		} else if s.drawChance(0.2) {
 			s.sealEpoch()
 		}
@@ -83,12 +83,12 @@ func injectRestartAfterOffer(s *simulation, task *eventloop.Task) bool {
 	shard, gateways := s.getState().FindShard(domain.CatalogShard), s.listMachines(cluster.RoleGateway)
 	members := s.listReplicaMachines(shard)
 	followers := excludeMachines(members, s.findLeader(shard))
-	victim, writeBackMembers := followers[0], followers[1:len(members)/2+1]
+	targetNode, writeBackMembers := followers[0], followers[1:len(members)/2+1]
 	writer, reader := gateways[0], gateways[1]
 	defer s.network.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), reader)...), writeBackMembers)()
-	defer s.network.blockLinks([]*machine{writer, reader}, excludeMachines(members, append(slices.Clone(writeBackMembers), victim)...))()
+	defer s.network.blockLinks([]*machine{writer, reader}, excludeMachines(members, append(slices.Clone(writeBackMembers), targetNode)...))()
 	undoWriteBack := s.network.blockLinks([]*machine{reader}, writeBackMembers)
-	undoOthers := s.network.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), writer, reader)...), []*machine{victim})
+	undoOthers := s.network.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), writer, reader)...), []*machine{targetNode})
 	for _, call := range []struct {
 		caller *machine
 		count  int
@@ -96,9 +96,9 @@ func injectRestartAfterOffer(s *simulation, task *eventloop.Task) bool {
 		allocateRevisions(s, call.caller.process, call.count, 3)
 		task.Sleep(2 * s.world.MaxLatency)
 	}
-	defer s.network.blockLinks([]*machine{writer, reader}, []*machine{victim})()
-	s.crashMachines(victim)
-	s.restartMachines(victim)
+	defer s.network.blockLinks([]*machine{writer, reader}, []*machine{targetNode})()
+	s.crashMachines(targetNode)
+	s.restartMachines(targetNode)
 	undoOthers()
 	task.Sleep(200 * time.Millisecond)
 	undoWriteBack()

@@ -57,12 +57,12 @@ func provokeElection(s *simulation, shard *cluster.Shard, successor *machine) (u
 func injectStalledWrites(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	members := s.listReplicaMachines(shard)
-	victim := drawElement(s.random, members...)
-	endStall := stallDisk(s, victim)
+	targetNode := drawElement(s.random, members...)
+	endStall := stallDisk(s, targetNode)
 	for range 1 + s.random.IntN(3) {
 		s.clients.scheduleRequestsInSpan(s.drawMoveSpan())
 		task.Sleep(s.drawSkewedDuration(300 * time.Millisecond))
-		undo := provokeElection(s, shard, drawElement(s.random, victim, drawElement(s.random, members...)))
+		undo := provokeElection(s, shard, drawElement(s.random, targetNode, drawElement(s.random, members...)))
 		task.Sleep(s.drawSkewedDuration(time.Second))
 		undo()
 	}
@@ -75,32 +75,32 @@ func injectStalledWrites(s *simulation, task *eventloop.Task) bool {
 func injectStalledVote(s *simulation, task *eventloop.Task) bool {
 	shard, stallsVoter := drawGroup(s), s.drawChance(0.3)
 	members := s.listReplicaMachines(shard)
-	var victim *machine
+	var targetNode *machine
 	var cleanups []func()
 	removeListener := s.addRaftListener(shard.ID, func(sender *machine, message *raftpb.Message) {
 		kind := message.GetType()
 		switch {
-		case sender == victim && kind == raftpb.MsgApp:
-			cleanups = append(cleanups, s.network.blockLinks([]*machine{victim}, members))
+		case sender == targetNode && kind == raftpb.MsgApp:
+			cleanups = append(cleanups, s.network.blockLinks([]*machine{targetNode}, members))
 			return
-		case victim == nil && (kind == raftpb.MsgTimeoutNow || (kind == raftpb.MsgVote && stallsVoter)):
-			victim = s.getMachine(domain.ReplicaID(message.GetTo()).GetNode())
-		case victim == nil && kind == raftpb.MsgPreVote && !stallsVoter:
-			victim = sender
+		case targetNode == nil && (kind == raftpb.MsgTimeoutNow || (kind == raftpb.MsgVote && stallsVoter)):
+			targetNode = s.getMachine(domain.ReplicaID(message.GetTo()).GetNode())
+		case targetNode == nil && kind == raftpb.MsgPreVote && !stallsVoter:
+			targetNode = sender
 		default:
 			return
 		}
-		cleanups = append(cleanups, stallDisk(s, victim))
+		cleanups = append(cleanups, stallDisk(s, targetNode))
 	})
 	defer provokeElection(s, shard, drawElement(s.random, members...))()
-	s.pollUntil(task, time.Second, func() bool { return victim != nil })
+	s.pollUntil(task, time.Second, func() bool { return targetNode != nil })
 	task.Sleep(s.drawSkewedDuration(time.Second / 2))
 	removeListener()
 	for _, cleanup := range cleanups {
 		cleanup()
 	}
 	task.Sleep(s.world.DrawDuration(0, time.Second/2))
-	return victim != nil
+	return targetNode != nil
 }
 
 // injectCompetingCandidates stalls the disks of two candidates, so that both enter one term. They then request

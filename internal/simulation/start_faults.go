@@ -40,8 +40,8 @@ func injectStartInAnyOrder(s *simulation, task *eventloop.Task) bool {
 	return true
 }
 
-// splitGroup divides the members of shard at random. The victim and either other part are a majority.
-func splitGroup(s *simulation, shard *cluster.Shard) (victim *machine, minority, rest []*machine) {
+// splitGroup divides the members of shard at random. The target node and either other part are a majority.
+func splitGroup(s *simulation, shard *cluster.Shard) (targetNode *machine, minority, rest []*machine) {
 	members := s.listReplicaMachines(shard)
 	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	majority := len(members)/2 + 1
@@ -53,34 +53,34 @@ func splitGroup(s *simulation, shard *cluster.Shard) (victim *machine, minority,
 // majority without the latest entries, and all other nodes start late or are cut off from the member.
 func injectOldDiskWithAbsentWitnesses(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
-	victim, stale, _ := splitGroup(s, shard)
-	majority := append([]*machine{victim}, stale...)
+	targetNode, stale, _ := splitGroup(s, shard)
+	majority := append([]*machine{targetNode}, stale...)
 	others := excludeMachines(s.machines, majority...)
-	if !canLoseDisk(s, victim) || shard.IsReconfiguring() {
+	if !canLoseDisk(s, targetNode) || shard.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)
-	old := drawElement(s.random, copyStoppedDisk, copyDiskBeforeCommit)(s, task, victim, shard)
+	old := drawElement(s.random, copyStoppedDisk, copyDiskBeforeCommit)(s, task, targetNode, shard)
 	task.Sleep(s.drawSkewedDuration(4 * time.Second))
 	if old == nil {
 		s.restartMachines(stale...)
 		return false
 	}
 
-	crashAndReplaceDisk(s, victim, old)
+	crashAndReplaceDisk(s, targetNode, old)
 	s.crashMachines(others...)
 	s.restartMachines(majority...)
 	if s.drawChance(0.5) {
 		task.Sleep(drawStartGap(s))
 		restartInAnyOrder(s, task, others)
 	} else {
-		// Unless the stale minority is cut off too, it relays the victim's queries.
+		// Unless the stale minority is cut off too, it relays the target node's queries.
 		undo := s.network.partitionMachines(drawElement(s.random, majority, majority[:1]), others)
 		s.restartMachines(others...)
 		task.Sleep(drawStartGap(s))
 		undo()
 	}
-	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return targetNode.verifiedDisk != 0 })
 	checkAllKeysWritable(s, task)
 	return true
 }

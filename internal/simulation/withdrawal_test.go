@@ -156,9 +156,9 @@ func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T
 
 // dropLargeMessages acts like TCP over a path that loses large packets: a large message blocks its link until
 // the connection times out.
-func (c topology) dropLargeMessages(victims []*machine, maxBytes int) (undo func()) {
+func (c topology) dropLargeMessages(targetNodes []*machine, maxBytes int) (undo func()) {
 	c.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		isAffected := slices.ContainsFunc(victims, func(m *machine) bool { return m.ID == from || m.ID == to })
+		isAffected := slices.ContainsFunc(targetNodes, func(m *machine) bool { return m.ID == from || m.ID == to })
 		if isAffected && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > maxBytes {
 			sender, recipient := c.getMachine(from), c.getMachine(to)
 			unblock := c.network.blockLinks([]*machine{sender}, []*machine{recipient})
@@ -183,13 +183,13 @@ func TestGatewayThatLosesJumboFramesStaysWithdrawn(t *testing.T) {
 
 func checkWithdrawalUnderLargeMessageLoss(t *testing.T, maxMessageBytes, valueBytes int) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		victim := c.gateways[0]
+		targetNode := c.gateways[0]
 		defer c.startWrites(task, c.gateways[:1], valueBytes).timer.Stop()
-		undo := c.dropLargeMessages([]*machine{victim}, maxMessageBytes)
+		undo := c.dropLargeMessages([]*machine{targetNode}, maxMessageBytes)
 		task.Sleep(2 * recoveryTimeout)
-		assert.False(t, c.pollUntil(task, 3*time.Minute, func() bool { return !isWithdrawn(victim) }), "at %v", c.world.GetTime())
+		assert.False(t, c.pollUntil(task, 3*time.Minute, func() bool { return !isWithdrawn(targetNode) }), "at %v", c.world.GetTime())
 		undo()
-		assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return !isWithdrawn(victim) }))
+		assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return !isWithdrawn(targetNode) }))
 	})
 }
 
@@ -217,14 +217,14 @@ func TestLastGatewayWithdrawsOnlyAfterAnotherHasReturned(t *testing.T) {
 
 func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		victim := c.gateways[0]
+		targetNode := c.gateways[0]
 		becomesReadyAfterCrash := func() bool {
 			const uptime = 8 * time.Second
-			c.crashMachines(victim)
-			c.restartMachines(victim)
+			c.crashMachines(targetNode)
+			c.restartMachines(targetNode)
 			crashTime := c.world.GetTime() + uptime
 			defer func() { task.Sleep(crashTime - c.world.GetTime()) }()
-			return c.pollUntil(task, uptime, func() bool { return victim.process.CheckReadiness() == nil })
+			return c.pollUntil(task, uptime, func() bool { return targetNode.process.CheckReadiness() == nil })
 		}
 		for crashCount := 1; crashCount <= 8; crashCount++ {
 			assert.Equal(t, crashCount <= 5, becomesReadyAfterCrash(), "crash %d", crashCount)

@@ -91,14 +91,14 @@ func injectRollbackOfZone(s *simulation, task *eventloop.Task) bool {
 func injectRollbacksInTurn(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	first, others, stale := splitGroup(s, catalog)
-	witnesses, victim := append([]*machine{first}, others...), drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || catalog.IsReconfiguring() {
+	witnesses, targetNode := append([]*machine{first}, others...), drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, targetNode) || catalog.IsReconfiguring() {
 		return false
 	}
 	s.crashMachines(stale...)
-	copies := copyDisksBeforeRestart(s, task, append(witnesses, victim))
+	copies := copyDisksBeforeRestart(s, task, append(witnesses, targetNode))
 	if copies != nil {
-		crashAndReplaceDisk(s, victim, copies[victim])
+		crashAndReplaceDisk(s, targetNode, copies[targetNode])
 	}
 	if s.restartMachines(stale...); copies == nil {
 		return false
@@ -106,16 +106,16 @@ func injectRollbacksInTurn(s *simulation, task *eventloop.Task) bool {
 	for _, m := range witnesses {
 		s.waitUntil(task, "the repair of the coordinators", func() bool {
 			isStarting := func(m *machine) bool { return m.process.Host.GetDisk() == 0 }
-			return isRepairedExcept(s, victim.ID) && !slices.ContainsFunc(s.listMachines(cluster.RoleCoordinator), isStarting)
+			return isRepairedExcept(s, targetNode.ID) && !slices.ContainsFunc(s.listMachines(cluster.RoleCoordinator), isStarting)
 		})
 		crashAndReplaceDisk(s, m, copies[m])
 		s.restartMachines(m)
 	}
-	peers := excludeMachines(s.listMachines(cluster.RoleStorage), victim)
+	peers := excludeMachines(s.listMachines(cluster.RoleStorage), targetNode)
 	s.crashMachines(peers...)
-	s.restartMachines(victim)
+	s.restartMachines(targetNode)
 	task.Sleep(drawStartGap(s))
 	s.restartMachines(peers...)
-	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return targetNode.verifiedDisk != 0 })
 	return true
 }

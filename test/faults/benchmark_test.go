@@ -51,9 +51,9 @@ func BenchmarkFailover(b *testing.B) {
 	selectCatalogFollower := func(status admin.Status) domain.NodeID { return selectFollower(status.Catalog) }
 	keepNodes := func(...*node) {}
 	for _, scenario := range []struct {
-		name           string
-		selectVictim   func(admin.Status) domain.NodeID
-		inject, repair func(...*node)
+		name             string
+		selectTargetNode func(admin.Status) domain.NodeID
+		inject, repair   func(...*node)
 	}{
 		{"NoFault", selectShardLeader, keepNodes, keepNodes},
 		{"KilledShardLeader", selectShardLeader, killNodes, startNodes},
@@ -71,12 +71,12 @@ func BenchmarkFailover(b *testing.B) {
 			requireNoClientError(b, c.runUnderLoad(config, func() {
 				for b.Loop() {
 					time.Sleep(10 * time.Second) // Followers then count their leader as steady.
-					victim := c.getNode(scenario.selectVictim(c.waitUntilHealthy()))
+					targetNode := c.getNode(scenario.selectTargetNode(c.waitUntilHealthy()))
 					pauses = append(pauses, c.measureLongestRequest(func() {
-						scenario.inject(victim)
+						scenario.inject(targetNode)
 						time.Sleep(2 * time.Second)
 					}))
-					scenario.repair(victim)
+					scenario.repair(targetNode)
 					time.Sleep(time.Second)
 				}
 			}))

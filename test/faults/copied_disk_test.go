@@ -11,16 +11,16 @@ import (
 const copiedDiskMessage = "the data directory is a copy"
 
 // runWithCombinedRoles runs body on three nodes that have all roles, and so no witness outside their groups.
-func runWithCombinedRoles(t *testing.T, name string, body func(a *accident)) {
+func runWithCombinedRoles(t *testing.T, name string, body func(a *diskFault)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		accidentSlots <- struct{}{}
-		t.Cleanup(func() { <-accidentSlots })
-		options := clusterOptions{shardCount: accidentShardCount, hasCombinedRoles: true}
+		diskFaultSlots <- struct{}{}
+		t.Cleanup(func() { <-diskFaultSlots })
+		options := clusterOptions{shardCount: diskFaultShardCount, hasCombinedRoles: true}
 		if isIsolated {
 			options.diskBytes = 512 << 20
 		}
-		a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+		a := &diskFault{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 		a.placeMarkers()
 		a.writeMarkers()
 		body(a)
@@ -44,20 +44,20 @@ func TestCopiedDisksWithCombinedRoles(t *testing.T) {
 		"old copy over the directory": copyOverDirectory,
 		"old copy over the log":       `cp "$1"/store/wal/* "$2/store/wal"`,
 	} {
-		runWithCombinedRoles(t, name, func(a *accident) {
-			leader, victim, lagging := a.listMembers()
+		runWithCombinedRoles(t, name, func(a *diskFault) {
+			leader, targetNode, lagging := a.listMembers()
 			killNodes(lagging)
-			oldDisk := victim.copyRunningDisk()
+			oldDisk := targetNode.copyRunningDisk()
 			a.writeMarkers()
-			killNodes(leader, victim)
-			harness.RequireCommand(a.t, "sh", "-c", script, "sh", oldDisk, victim.getDataDirectory())
-			startNodes(victim, lagging)
-			victim.waitForLog(copiedDiskMessage, 2) // The second warning follows every grace period.
+			killNodes(leader, targetNode)
+			harness.RequireCommand(a.t, "sh", "-c", script, "sh", oldDisk, targetNode.getDataDirectory())
+			startNodes(targetNode, lagging)
+			targetNode.waitForLog(copiedDiskMessage, 2) // The second warning follows every grace period.
 			leader.startProcess()
 			a.requireMarkers()
 		})
 	}
-	runWithCombinedRoles(t, "current copies of all nodes", func(a *accident) {
+	runWithCombinedRoles(t, "current copies of all nodes", func(a *diskFault) {
 		killNodes(a.nodes...)
 		for _, n := range a.nodes {
 			n.replaceDisk(n.copyDisk())
@@ -71,7 +71,7 @@ func TestCopiedDisksWithCombinedRoles(t *testing.T) {
 		startNodes(a.nodes[:2]...)
 		a.writeMarkers()
 	})
-	runWithCombinedRoles(t, "accepted copy", func(a *accident) {
+	runWithCombinedRoles(t, "accepted copy", func(a *diskFault) {
 		copied, intact := a.nodes[0], a.nodes[1]
 		killNodes(a.nodes...)
 		oldDisk := copied.copyDisk()

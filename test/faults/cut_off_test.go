@@ -139,17 +139,17 @@ func TestCutOffGatewayShedsAPIServers(t *testing.T) {
 	expectedRecordCount := kubernetes.countWatchRecords()
 
 	for index, unreachable := range [][]*node{c.nodes, storageNodes} {
-		victim := gateways[index]
-		cut := c.network.cutLinks([]*node{victim}, excludeNodes(unreachable, victim))
+		targetNode := gateways[index]
+		cut := c.network.cutLinks([]*node{targetNode}, excludeNodes(unreachable, targetNode))
 		cutTime := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
-		require.Eventually(t, func() bool { return victim.checkReadiness() != nil }, withdrawalTimeout, 50*time.Millisecond)
-		t.Logf("%s was unready after %v", victim, time.Since(cutTime))
+		require.Eventually(t, func() bool { return targetNode.checkReadiness() != nil }, withdrawalTimeout, 50*time.Millisecond)
+		t.Logf("%s was unready after %v", targetNode, time.Since(cutTime))
 		kubernetes.requireDelivery(ctx, fmt.Sprint("cut-", index))
 		cancel()
 		t.Logf("all watches had delivered after %v", time.Since(cutTime))
 		kubernetes.requireLeaseRenewal()
-		c.waitForProblem(victim.String())
+		c.waitForProblem(targetNode.String())
 		require.True(t, cut.restoreLinks())
 		c.waitUntilHealthy()
 	}

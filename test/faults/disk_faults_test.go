@@ -56,22 +56,22 @@ func TestNearFullShardRefusesOnlyGrowth(t *testing.T) {
 func TestFullDiskStopsOnlyThatReplica(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, diskBytes: 512 << 20})
 	report := c.runUnderLoad(c.newLoadConfig(), func() {
-		victim := c.waitForLeader(1)
+		targetNode := c.waitForLeader(1)
 		harness.WaitUntil(t, "the node halts", func() error {
-			if victim.disk.fillSpace(0); !victim.process.HasExited() {
+			if targetNode.disk.fillSpace(0); !targetNode.process.HasExited() {
 				return errors.New("the node is running")
 			}
 			return nil
 		})
-		victim.requireHalt("no space left on device")
-		c.waitForLeader(1, victim)
+		targetNode.requireHalt("no space left on device")
+		c.waitForLeader(1, targetNode)
 
-		victim.disk.releaseSpace()
-		victim.startProcess()
+		targetNode.disk.releaseSpace()
+		targetNode.startProcess()
 		c.waitUntilHealthy()
-		require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
-		// The read-back needs the victim's vote.
-		killNodes(excludeNodes(c.listNodes(storageRole), victim)[0])
+		require.NotContains(t, targetNode.process.ReadLog(t), quarantineMessage)
+		// The read-back needs the target node's vote.
+		killNodes(excludeNodes(c.listNodes(storageRole), targetNode)[0])
 	})
 	require.Zero(t, report.UnknownWriteCount)
 	for message := range report.Errors {
@@ -84,18 +84,18 @@ func TestStalledDiskTransfersAndStopsThatReplica(t *testing.T) {
 	config := c.newLoadConfig()
 	config.CompactInterval = 0
 	requireNoClientError(t, c.runUnderLoad(config, func() {
-		victim := c.waitForLeader(1)
-		victim.disk.blockWrites()
-		defer victim.disk.unblockWrites()
-		c.waitForLeader(1, victim)
+		targetNode := c.waitForLeader(1)
+		targetNode.disk.blockWrites()
+		defer targetNode.disk.unblockWrites()
+		c.waitForLeader(1, targetNode)
 		c.waitForWrites(config)
 		if harness.IsFullSize() { // The node halts after a minute.
-			victim.waitForLog("node halted", 1)
-			victim.disk.unblockWrites()
-			victim.requireHalt("stalled")
-			victim.startProcess()
+			targetNode.waitForLog("node halted", 1)
+			targetNode.disk.unblockWrites()
+			targetNode.requireHalt("stalled")
+			targetNode.startProcess()
 		}
-		victim.disk.unblockWrites()
+		targetNode.disk.unblockWrites()
 		c.waitUntilHealthy()
 	}))
 }
@@ -177,22 +177,22 @@ func TestTruncatedManifestOfASnapshotIsDetected(t *testing.T) {
 		_, err := c.client.Put(ctx, fmt.Sprint(podsPrefix, "default/", index), value)
 		return err
 	}))
-	victim := c.listNodes(storageRole)[0]
-	killNodes(victim)
-	require.NoError(t, os.RemoveAll(victim.getDataDirectory()))
-	victim.startProcess()
-	victim.waitForLog("fetched snapshot", 1)
+	targetNode := c.listNodes(storageRole)[0]
+	killNodes(targetNode)
+	require.NoError(t, os.RemoveAll(targetNode.getDataDirectory()))
+	targetNode.startProcess()
+	targetNode.waitForLog("fetched snapshot", 1)
 	c.waitUntilHealthy()
-	victim.stopProcess()
+	targetNode.stopProcess()
 
-	truncateManifest(t, victim, func(size int64) int64 { return size / 2 })
-	victim.startProcess()
+	truncateManifest(t, targetNode, func(size int64) int64 { return size / 2 })
+	targetNode.startProcess()
 	c.waitUntilHealthy()
 	for range 10 { // Lists rotate over the replicas.
 		require.Equal(t, keyCount, len(c.getRange(podsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs))
 	}
-	victim.waitForLog(rebuildMessage, 1)
-	require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
+	targetNode.waitForLog(rebuildMessage, 1)
+	require.NotContains(t, targetNode.process.ReadLog(t), quarantineMessage)
 }
 
 // The nemesis accepts a damaged manifest without a quarantine. This test forces that recovery: the
@@ -200,7 +200,7 @@ func TestTruncatedManifestOfASnapshotIsDetected(t *testing.T) {
 func TestTruncatedManifestIsRepairedFromTheLog(t *testing.T) {
 	const keyCount, prefix = 200, podsPrefix + "default/"
 	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3})
-	victim := c.waitForLeader(1)
+	targetNode := c.waitForLeader(1)
 	expectedRevisions := map[string]int64{}
 	for index := range 2 * keyCount {
 		key := fmt.Sprint(prefix, index%keyCount)
@@ -209,14 +209,14 @@ func TestTruncatedManifestIsRepairedFromTheLog(t *testing.T) {
 			expectedRevisions[key] = 0
 		}
 	}
-	victim.stopProcess() // The flush of these writes is the manifest's last record.
-	truncateManifest(t, victim, func(size int64) int64 { return size - 1 })
-	victim.startProcess()
+	targetNode.stopProcess() // The flush of these writes is the manifest's last record.
+	truncateManifest(t, targetNode, func(size int64) int64 { return size - 1 })
+	targetNode.startProcess()
 	c.waitUntilHealthy()
 
 	// Only the leader answers point reads.
-	harness.WaitUntil(t, victim.String()+" leads the shard", func() error {
-		if leader := c.waitForLeader(1); leader != victim {
+	harness.WaitUntil(t, targetNode.String()+" leads the shard", func() error {
+		if leader := c.waitForLeader(1); leader != targetNode {
 			c.restartLeader(1)
 			return fmt.Errorf("the leader was %s", leader)
 		}
@@ -232,8 +232,8 @@ func TestTruncatedManifestIsRepairedFromTheLog(t *testing.T) {
 	for range 10 { // Lists rotate over the replicas.
 		require.EqualValues(t, keyCount*3/4, c.getRange(prefix, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count)
 	}
-	require.NotContains(t, victim.process.ReadLog(t), damageMessage)
-	require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
+	require.NotContains(t, targetNode.process.ReadLog(t), damageMessage)
+	require.NotContains(t, targetNode.process.ReadLog(t), quarantineMessage)
 }
 
 // truncateManifest shortens the manifest of the only replica of a stopped node.

@@ -25,18 +25,18 @@ import (
 // The filler becomes a file of an incomplete snapshot, which the node deletes only after it has opened its log and its databases.
 func TestNodeStartsOnADiskThatItsOwnFilesHaveFilled(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3, diskBytes: 512 << 20})
-	victim := c.listNodes(storageRole)[0]
+	targetNode := c.listNodes(storageRole)[0]
 	value := c.putStoredValues()
 	c.waitUntilHealthy()
-	killNodes(victim)
-	snapshotDirectory := victim.findStoreFile("replica-*") + "1"
+	killNodes(targetNode)
+	snapshotDirectory := targetNode.findStoreFile("replica-*") + "1"
 	require.NoError(t, os.Mkdir(snapshotDirectory, 0o700))
-	victim.disk.fillSpace(0)
-	require.NoError(t, os.Rename(victim.disk.getFillerPath(), filepath.Join(snapshotDirectory, "000005.blob")))
+	targetNode.disk.fillSpace(0)
+	require.NoError(t, os.Rename(targetNode.disk.getFillerPath(), filepath.Join(snapshotDirectory, "000005.blob")))
 
-	victim.startProcess()
+	targetNode.startProcess()
 	c.waitUntilHealthy()
-	require.NotContains(t, victim.process.ReadLog(t), damageMessage)
+	require.NotContains(t, targetNode.process.ReadLog(t), damageMessage)
 	killNodes(c.listNodes(storageRole)[1])
 	c.requireStoredValues(value)
 }
@@ -69,17 +69,17 @@ func TestKillsDrainsAndMovesFillNoDisk(t *testing.T) {
 
 	stopWriters := startKeyWriters(t, 2, 40*time.Millisecond, createKey)
 	for _, action := range random.Perm(actionCount) {
-		switch victim := nodes[random.IntN(len(nodes))]; action % 3 {
+		switch targetNode := nodes[random.IntN(len(nodes))]; action % 3 {
 		case 0:
-			killNodes(victim)
+			killNodes(targetNode)
 			time.Sleep(actionDuration)
-			startNodes(victim)
+			startNodes(targetNode)
 		case 1:
 			// The command is refused while no spare node has space.
-			err := c.adminClient.Call(harness.NewContext(t), admin.MethodDrainNode, admin.NodeRequest{Node: victim.ID}, &admin.Goal{})
-			t.Logf("drain of %s: %v", victim, err)
+			err := c.adminClient.Call(harness.NewContext(t), admin.MethodDrainNode, admin.NodeRequest{Node: targetNode.ID}, &admin.Goal{})
+			t.Logf("drain of %s: %v", targetNode, err)
 			if time.Sleep(actionDuration); err == nil {
-				c.runSubcommand("cancel", "--node", fmt.Sprint(victim.ID))
+				c.runSubcommand("cancel", "--node", fmt.Sprint(targetNode.ID))
 			}
 		case 2:
 			prefix := prefixes[random.IntN(2)]

@@ -52,11 +52,11 @@ func listFaultKinds() []faultKind {
 		faultKind{name: "pause", canOverlap: true, inject: (*nemesis).injectPause},
 		faultKind{name: "graceful stop", canOverlap: true, inject: (*nemesis).injectStop},
 		faultKind{name: "symmetric partition", canOverlap: true, needsIsolation: true, inject: (*nemesis).injectIsolation},
-		faultKind{name: "outbound partition", canOverlap: true, needsIsolation: true, inject: func(n *nemesis, victims []*node) func() bool {
-			return n.network.cutOneWay(victims, excludeNodes(n.nodes, victims...)).restoreLinks
+		faultKind{name: "outbound partition", canOverlap: true, needsIsolation: true, inject: func(n *nemesis, targetNodes []*node) func() bool {
+			return n.network.cutOneWay(targetNodes, excludeNodes(n.nodes, targetNodes...)).restoreLinks
 		}},
-		faultKind{name: "inbound partition", canOverlap: true, needsIsolation: true, inject: func(n *nemesis, victims []*node) func() bool {
-			return n.network.cutOneWay(excludeNodes(n.nodes, victims...), victims).restoreLinks
+		faultKind{name: "inbound partition", canOverlap: true, needsIsolation: true, inject: func(n *nemesis, targetNodes []*node) func() bool {
+			return n.network.cutOneWay(excludeNodes(n.nodes, targetNodes...), targetNodes).restoreLinks
 		}},
 	)
 	addKinds([]cluster.Role{storageRole, coordinatorRole},
@@ -64,13 +64,13 @@ func listFaultKinds() []faultKind {
 		faultKind{name: "full disk", needsIsolation: true, inject: (*nemesis).injectFullDisk},
 		faultKind{name: "empty disk", inject: (*nemesis).injectEmptyDisk},
 		faultKind{name: "old disk", inject: (*nemesis).injectOldDisk},
-		faultKind{name: "corrupt log", inject: func(n *nemesis, victims []*node) func() bool {
-			n.corruptFiles(victims, "wal/*.wal")
-			return n.startOnBadDisks(victims)
+		faultKind{name: "corrupt log", inject: func(n *nemesis, targetNodes []*node) func() bool {
+			n.corruptFiles(targetNodes, "wal/*.wal")
+			return n.startOnBadDisks(targetNodes)
 		}},
-		faultKind{name: "corrupt tables", inject: func(n *nemesis, victims []*node) func() bool {
-			n.corruptFiles(victims, "replica-*/*.sst")
-			return n.startWithDamagedReplicas(victims, n.countReplicas)
+		faultKind{name: "corrupt tables", inject: func(n *nemesis, targetNodes []*node) func() bool {
+			n.corruptFiles(targetNodes, "replica-*/*.sst")
+			return n.startWithDamagedReplicas(targetNodes, n.countReplicas)
 		}},
 		faultKind{name: "corrupt manifest", inject: (*nemesis).injectCorruptManifest},
 	)
@@ -78,37 +78,37 @@ func listFaultKinds() []faultKind {
 }
 
 // newRepair returns the repair of a fault whose injection has verified its effect.
-func newRepair(action func(...*node), victims []*node) func() bool {
+func newRepair(action func(...*node), targetNodes []*node) func() bool {
 	return func() bool {
-		action(victims...)
+		action(targetNodes...)
 		return true
 	}
 }
 
-func (*nemesis) injectKill(victims []*node) func() bool {
-	killNodes(victims...)
-	return newRepair(startNodes, victims)
+func (*nemesis) injectKill(targetNodes []*node) func() bool {
+	killNodes(targetNodes...)
+	return newRepair(startNodes, targetNodes)
 }
 
-func (*nemesis) injectPause(victims []*node) func() bool {
-	pauseNodes(victims...)
-	return newRepair(resumeNodes, victims)
+func (*nemesis) injectPause(targetNodes []*node) func() bool {
+	pauseNodes(targetNodes...)
+	return newRepair(resumeNodes, targetNodes)
 }
 
-func (*nemesis) injectStop(victims []*node) func() bool {
-	for _, victim := range victims {
-		victim.stopProcess()
+func (*nemesis) injectStop(targetNodes []*node) func() bool {
+	for _, targetNode := range targetNodes {
+		targetNode.stopProcess()
 	}
-	return newRepair(startNodes, victims)
+	return newRepair(startNodes, targetNodes)
 }
 
-func (*nemesis) injectPowerLoss(victims []*node) func() bool {
-	cutPower(victims...)
-	return newRepair(startNodes, victims)
+func (*nemesis) injectPowerLoss(targetNodes []*node) func() bool {
+	cutPower(targetNodes...)
+	return newRepair(startNodes, targetNodes)
 }
 
-func (n *nemesis) injectIsolation(victims []*node) func() bool {
-	return n.network.cutLinks(victims, excludeNodes(n.nodes, victims...)).restoreLinks
+func (n *nemesis) injectIsolation(targetNodes []*node) func() bool {
+	return n.network.cutLinks(targetNodes, excludeNodes(n.nodes, targetNodes...)).restoreLinks
 }
 
 func (n *nemesis) selectHalf(nodes []*node) (half []*node) {
@@ -122,84 +122,84 @@ func (n *nemesis) injectBisection([]*node) func() bool {
 	return n.injectIsolation(n.selectHalf(n.nodes))
 }
 
-func (n *nemesis) injectPartialPartition(victims []*node) func() bool {
-	return n.network.cutLinks(victims, n.selectHalf(excludeNodes(n.nodes, victims...))).restoreLinks
+func (n *nemesis) injectPartialPartition(targetNodes []*node) func() bool {
+	return n.network.cutLinks(targetNodes, n.selectHalf(excludeNodes(n.nodes, targetNodes...))).restoreLinks
 }
 
-func (*nemesis) injectStalledDisk(victims []*node) func() bool {
-	victims[0].disk.blockWrites()
+func (*nemesis) injectStalledDisk(targetNodes []*node) func() bool {
+	targetNodes[0].disk.blockWrites()
 	return func() bool {
-		victims[0].disk.unblockWrites()
+		targetNodes[0].disk.unblockWrites()
 		return true
 	}
 }
 
-// injectFullDisk returns once the victim has halted or has reported the lack of space. It may run
+// injectFullDisk returns once the target node has halted or has reported the lack of space. It may run
 // on inside files that it has already allocated.
-func (n *nemesis) injectFullDisk(victims []*node) func() bool {
-	victim := victims[0]
-	process := victim.process
-	victim.process = nil // Its exit is not a failure.
-	n.waitForStatus(victim.String()+" notices its full disk", func(status admin.Status) error {
-		if victim.disk.fillSpace(0); !process.HasExited() && !hasProblem(status, fmt.Sprintf("disk of %s is nearly full", victim)) {
+func (n *nemesis) injectFullDisk(targetNodes []*node) func() bool {
+	targetNode := targetNodes[0]
+	process := targetNode.process
+	targetNode.process = nil // Its exit is not a failure.
+	n.waitForStatus(targetNode.String()+" notices its full disk", func(status admin.Status) error {
+		if targetNode.disk.fillSpace(0); !process.HasExited() && !hasProblem(status, fmt.Sprintf("disk of %s is nearly full", targetNode)) {
 			return errors.New("the node is running and reports free space")
 		}
 		return nil
 	})
 	return func() bool {
-		victim.disk.releaseSpace()
-		if victim.process = process; strings.Contains(process.ReadLog(n.t), "no space left on device") {
+		targetNode.disk.releaseSpace()
+		if targetNode.process = process; strings.Contains(process.ReadLog(n.t), "no space left on device") {
 			process.Kill() // It may be about to halt.
-			victim.process = nil
-			victim.startProcess()
+			targetNode.process = nil
+			targetNode.startProcess()
 		}
 		return true
 	}
 }
 
-func (n *nemesis) injectEmptyDisk(victims []*node) func() bool {
-	killNodes(victims...)
-	for _, victim := range victims {
-		require.NoError(n.t, os.RemoveAll(victim.getDataDirectory()))
-		n.expectNewReplicas(victim)
+func (n *nemesis) injectEmptyDisk(targetNodes []*node) func() bool {
+	killNodes(targetNodes...)
+	for _, targetNode := range targetNodes {
+		require.NoError(n.t, os.RemoveAll(targetNode.getDataDirectory()))
+		n.expectNewReplicas(targetNode)
 	}
-	return newRepair(startNodes, victims)
+	return newRepair(startNodes, targetNodes)
 }
 
-// injectOldDisk rolls each victim back by one restart and the writes that followed it.
-func (n *nemesis) injectOldDisk(victims []*node) func() bool {
-	getCopyPath := func(victim *node) string { return victim.getDataDirectory() + ".old" }
-	killNodes(victims...)
-	for _, victim := range victims {
-		harness.RequireCommand(n.t, "cp", "--archive", victim.getDataDirectory(), getCopyPath(victim))
+// injectOldDisk rolls each target node back by one restart and the writes that followed it.
+func (n *nemesis) injectOldDisk(targetNodes []*node) func() bool {
+	getCopyPath := func(targetNode *node) string { return targetNode.getDataDirectory() + ".old" }
+	killNodes(targetNodes...)
+	for _, targetNode := range targetNodes {
+		harness.RequireCommand(n.t, "cp", "--archive", targetNode.getDataDirectory(), getCopyPath(targetNode))
 	}
-	startNodes(victims...)
+	startNodes(targetNodes...)
 	n.waitUntilHealthy()
-	killNodes(victims...)
-	for _, victim := range victims {
-		require.NoError(n.t, os.RemoveAll(victim.getDataDirectory()))
-		require.NoError(n.t, os.Rename(getCopyPath(victim), victim.getDataDirectory()))
+	killNodes(targetNodes...)
+	for _, targetNode := range targetNodes {
+		require.NoError(n.t, os.RemoveAll(targetNode.getDataDirectory()))
+		require.NoError(n.t, os.Rename(getCopyPath(targetNode), targetNode.getDataDirectory()))
 	}
-	return n.startOnBadDisks(victims)
+	return n.startOnBadDisks(targetNodes)
 }
 
 // injectCorruptManifest accepts two recoveries. Pebble takes a damaged end of its manifest for a
 // torn write and opens an earlier state, which the Raft log repairs if it reaches back that far.
 // Otherwise the node rebuilds the replica.
-func (n *nemesis) injectCorruptManifest(victims []*node) func() bool {
-	n.corruptFiles(victims, "replica-*/MANIFEST-*")
-	return n.startWithDamagedReplicas(victims, func(victim *node) int { return strings.Count(victim.process.ReadLog(n.t), damageMessage) })
+func (n *nemesis) injectCorruptManifest(targetNodes []*node) func() bool {
+	n.corruptFiles(targetNodes, "replica-*/MANIFEST-*")
+	return n.startWithDamagedReplicas(targetNodes, func(targetNode *node) int { return strings.Count(targetNode.process.ReadLog(n.t), damageMessage) })
 }
 
-// startWithDamagedReplicas requires that each victim keeps its store and rebuilds the damaged replicas.
-func (n *nemesis) startWithDamagedReplicas(victims []*node, countDamagedReplicas func(*node) int) func() bool {
-	startNodes(victims...)
-	for _, victim := range victims {
-		victim.waitUntilReady()
-		expectedCount := countDamagedReplicas(victim)
+// startWithDamagedReplicas requires that each target node keeps its store and rebuilds the damaged replicas.
+func (n *nemesis) startWithDamagedReplicas(targetNodes []*node, countDamagedReplicas func(*node) int) func() bool {
+	startNodes(targetNodes...)
+	for _, targetNode := range targetNodes {
+		targetNode.waitUntilReady()
+		expectedCount := countDamagedReplicas(targetNode)
 		n.afterRepair = append(n.afterRepair, func() {
-			victim.waitForLog(rebuildMessage, expectedCount)
-			require.NotContains(n.t, victim.process.ReadLog(n.t), quarantineMessage)
+			targetNode.waitForLog(rebuildMessage, expectedCount)
+			require.NotContains(n.t, targetNode.process.ReadLog(n.t), quarantineMessage)
 		})
 	}
 	return func() bool { return true }
@@ -207,13 +207,13 @@ func (n *nemesis) startWithDamagedReplicas(victims []*node, countDamagedReplicas
 
 // corruptFiles inverts one bit in every 64 bytes of the files of the store that match pattern,
 // and spares only a header. The graceful stop flushes every database, so each has tables.
-func (n *nemesis) corruptFiles(victims []*node, pattern string) {
+func (n *nemesis) corruptFiles(targetNodes []*node, pattern string) {
 	const headerSize, stride = 32, 64
-	for _, victim := range victims {
-		victim.stopProcess()
-		paths, err := filepath.Glob(filepath.Join(victim.getDataDirectory(), "store", pattern))
+	for _, targetNode := range targetNodes {
+		targetNode.stopProcess()
+		paths, err := filepath.Glob(filepath.Join(targetNode.getDataDirectory(), "store", pattern))
 		require.NoError(n.t, err)
-		require.NotEmpty(n.t, paths, "files of %s that match %q", victim, pattern)
+		require.NotEmpty(n.t, paths, "files of %s that match %q", targetNode, pattern)
 		for _, path := range paths {
 			content, err := os.ReadFile(path)
 			require.NoError(n.t, err)
@@ -225,26 +225,26 @@ func (n *nemesis) corruptFiles(victims []*node, pattern string) {
 	}
 }
 
-// startOnBadDisks requires that each victim discards its store. An overlapping fault then
+// startOnBadDisks requires that each target node discards its store. An overlapping fault then
 // interrupts the replacement of its replicas.
-func (n *nemesis) startOnBadDisks(victims []*node) func() bool {
-	startNodes(victims...)
-	for _, victim := range victims {
-		victim.waitForLog(quarantineMessage, 1)
-		n.expectNewReplicas(victim)
+func (n *nemesis) startOnBadDisks(targetNodes []*node) func() bool {
+	startNodes(targetNodes...)
+	for _, targetNode := range targetNodes {
+		targetNode.waitForLog(quarantineMessage, 1)
+		n.expectNewReplicas(targetNode)
 	}
 	return func() bool { return true }
 }
 
-// expectNewReplicas makes the round wait until victim has recreated each of its replicas.
-func (n *nemesis) expectNewReplicas(victim *node) {
-	replicaCount := n.countReplicas(victim)
-	n.afterRepair = append(n.afterRepair, func() { victim.waitForLog("created replica", replicaCount) })
+// expectNewReplicas makes the round wait until targetNode has recreated each of its replicas.
+func (n *nemesis) expectNewReplicas(targetNode *node) {
+	replicaCount := n.countReplicas(targetNode)
+	n.afterRepair = append(n.afterRepair, func() { targetNode.waitForLog("created replica", replicaCount) })
 }
 
-func (n *nemesis) countReplicas(victim *node) (replicaCount int) {
+func (n *nemesis) countReplicas(targetNode *node) (replicaCount int) {
 	for _, shard := range append(slices.Clone(n.status.Shards), n.status.Catalog) {
-		if slices.Contains(shard.Replicas, victim.ID) {
+		if slices.Contains(shard.Replicas, targetNode.ID) {
 			replicaCount++
 		}
 	}

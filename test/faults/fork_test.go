@@ -19,34 +19,34 @@ import (
 // intact replica starts last.
 func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	const problem = "had committed writes that its group has lost"
-	a := &accident{testCluster: startCluster(t, clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3}), role: storageRole, markers: map[string]string{}}
+	a := &diskFault{testCluster: startCluster(t, clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3}), role: storageRole, markers: map[string]string{}}
 	a.placeMarkers()
-	intact, victim, lagging := a.listMembers()
+	intact, targetNode, lagging := a.listMembers()
 	killNodes(lagging)
 	coordinators, oldDisks := a.listNodes(coordinatorRole), map[*node]string{}
 	running := excludeNodes(a.nodes, lagging)
 	killNodes(running...)
-	for _, n := range append([]*node{victim}, coordinators...) {
+	for _, n := range append([]*node{targetNode}, coordinators...) {
 		oldDisks[n] = n.copyDisk()
 	}
 	startNodes(running...)
 	a.writeMarkers()
-	firstTerms := readLeaderTerms(intact, victim)
-	require.Len(t, firstTerms, accidentShardCount)
+	firstTerms := readLeaderTerms(intact, targetNode)
+	require.Len(t, firstTerms, diskFaultShardCount)
 
 	killNodes(running...)
 	for n, oldDisk := range oldDisks {
 		n.replaceDisk(oldDisk)
 	}
 	startNodes(excludeNodes(a.nodes, intact)...)
-	acceptCopiedDisks(victim)
-	// The coordinators write past the marks that intact has of them, so that it refuses only victim.
+	acceptCopiedDisks(targetNode)
+	// The coordinators write past the LSNs that intact has of them, so that it refuses only targetNode.
 	for range 4 {
 		a.writeMarkers()
 	}
 	// With a higher term, the history of intact would win, and lagging would keep the fork.
 	for shard, firstTerm := range firstTerms {
-		for readLeaderTerms(victim, lagging)[shard] < firstTerm {
+		for readLeaderTerms(targetNode, lagging)[shard] < firstTerm {
 			t.Logf("forcing an election, because shard %s is below term %d", shard, firstTerm)
 			killNodes(lagging)
 			time.Sleep(3 * time.Second) // A leader steps down after a second without its follower.
@@ -62,7 +62,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	a.waitUntilHealthy(problem)
 	paths, err := filepath.Glob(filepath.Join(intact.getDataDirectory(), "fork-shard-*"))
 	require.NoError(t, err)
-	require.Len(t, paths, accidentShardCount)
+	require.Len(t, paths, diskFaultShardCount)
 	for _, path := range paths {
 		require.Contains(t, harness.RequireCommand(t, harness.BuildKshard(t), "fork", "list", path), " put ")
 		require.NoError(t, os.RemoveAll(path))
@@ -85,31 +85,31 @@ func readLeaderTerms(nodes ...*node) map[string]int {
 
 // The leader and a follower die right after a write, and the follower's volume returns to a snapshot.
 func TestBlockLevelRollbackRightAfterAWriteLosesNothing(t *testing.T) {
-	options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, diskBytes: 512 << 20}
-	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+	options := clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3, diskBytes: 512 << 20}
+	a := &diskFault{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 	a.placeMarkers()
 	a.writeMarkers()
-	holder, victim, lagging := a.listMembers()
+	holder, targetNode, lagging := a.listMembers()
 	killNodes(lagging)
 	time.Sleep(3 * time.Second) // The elections end, and idle replicas store their commit indexes.
-	snapshot := filepath.Join(victim.directory, "snapshot")
-	victim.disk.blockWrites()
-	harness.RequireCommand(t, "cp", "--sparse=always", victim.disk.imagePath, snapshot)
-	victim.disk.unblockWrites()
+	snapshot := filepath.Join(targetNode.directory, "snapshot")
+	targetNode.disk.blockWrites()
+	harness.RequireCommand(t, "cp", "--sparse=always", targetNode.disk.imagePath, snapshot)
+	targetNode.disk.unblockWrites()
 
-	a.writeAndKillHolders(holder, victim, a.listNodes(coordinatorRole))
-	victim.disk.unmountImage()
-	harness.RequireCommand(t, "cp", "--sparse=always", snapshot, victim.disk.imagePath)
-	victim.disk.mountImage()
+	a.writeAndKillHolders(holder, targetNode, a.listNodes(coordinatorRole))
+	targetNode.disk.unmountImage()
+	harness.RequireCommand(t, "cp", "--sparse=always", snapshot, targetNode.disk.imagePath)
+	targetNode.disk.mountImage()
 	startNodes(excludeNodes(a.listDiskNodes(), holder)...)
-	victim.waitForLog("disk is damaged or rolled back", 1)
+	targetNode.waitForLog("disk is damaged or rolled back", 1)
 	holder.startProcess()
 	a.requireMarkers()
 }
 
 // writeAndKillHolders writes a marker to shard 1, whose third replica is down. The write gets its revision before
 // coordinators are paused, and must not be acknowledged until they are back. It then kills them too.
-func (a *accident) writeAndKillHolders(leader, follower *node, coordinators []*node) {
+func (a *diskFault) writeAndKillHolders(leader, follower *node, coordinators []*node) {
 	const value = "on two replicas"
 	key, result := getMarkerPrefix(0)+"last", make(chan error, 1)
 	follower.pauseProcess()

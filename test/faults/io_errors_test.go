@@ -62,13 +62,13 @@ func TestUnreadableFileCostsOneReplica(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3})
 	value, storageNodes := c.putStoredValues(), c.listNodes(storageRole)
 	for index, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*"} {
-		victim := storageNodes[index]
-		victim.stopProcess()
-		directory := filepath.Base(filepath.Dir(victim.listStoreFiles("replica-*/*.blob")[0]))
-		victim.startWithFailingCalls("read,pread64", "EIO", slices.Max(victim.listStoreFiles(directory+"/"+pattern)))
-		victim.waitForLog(rebuildMessage, 1)
+		targetNode := storageNodes[index]
+		targetNode.stopProcess()
+		directory := filepath.Base(filepath.Dir(targetNode.listStoreFiles("replica-*/*.blob")[0]))
+		targetNode.startWithFailingCalls("read,pread64", "EIO", slices.Max(targetNode.listStoreFiles(directory+"/"+pattern)))
+		targetNode.waitForLog(rebuildMessage, 1)
 		c.waitUntilHealthy()
-		log := victim.process.ReadLog(t)
+		log := targetNode.process.ReadLog(t)
 		require.Contains(t, log, syscall.EIO.Error())
 		require.Equal(t, 1, strings.Count(log, damageMessage))
 		require.NotContains(t, log, quarantineMessage)
@@ -79,18 +79,18 @@ func TestUnreadableFileCostsOneReplica(t *testing.T) {
 // The file can be neither opened nor deleted.
 func TestDamagedInodeCostsOneReplica(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, diskBytes: 512 << 20})
-	value, victim := c.putStoredValues(), c.listNodes(storageRole)[0]
-	victim.stopProcess()
-	path := strings.TrimPrefix(victim.listStoreFiles("replica-*/*.blob")[0], victim.getMountPoint())
-	victim.disk.unmountImage()
-	harness.RequireCommand(t, "debugfs", "-w", "-R", "set_inode_field "+path+" block[0] 0", victim.disk.imagePath)
-	victim.disk.mountImage()
-	victim.startProcess()
-	victim.waitForLog(rebuildMessage, 1)
+	value, targetNode := c.putStoredValues(), c.listNodes(storageRole)[0]
+	targetNode.stopProcess()
+	path := strings.TrimPrefix(targetNode.listStoreFiles("replica-*/*.blob")[0], targetNode.getMountPoint())
+	targetNode.disk.unmountImage()
+	harness.RequireCommand(t, "debugfs", "-w", "-R", "set_inode_field "+path+" block[0] 0", targetNode.disk.imagePath)
+	targetNode.disk.mountImage()
+	targetNode.startProcess()
+	targetNode.waitForLog(rebuildMessage, 1)
 	c.waitUntilHealthy()
-	victim.stopProcess()
-	victim.startProcess()
-	victim.waitForLog("cannot delete an unused file", 1)
+	targetNode.stopProcess()
+	targetNode.startProcess()
+	targetNode.waitForLog("cannot delete an unused file", 1)
 	c.waitUntilHealthy()
 	killNodes(c.listNodes(storageRole)[1])
 	c.requireStoredValues(value)
@@ -100,29 +100,29 @@ func TestDamagedInodeCostsOneReplica(t *testing.T) {
 func TestFullDiskInAFlushEndsTheNodeWithAMessage(t *testing.T) {
 	const blockBytes = 4096
 	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3, diskBytes: 512 << 20})
-	victim := c.listNodes(storageRole)[0]
+	targetNode := c.listNodes(storageRole)[0]
 	var value string
 	for _, remainingBlocks := range []int64{0, 1, 2, 50, storedKeyCount - 1} {
 		value = c.putStoredValues()
 		c.waitUntilHealthy()
-		victim.disk.fillSpace(remainingBlocks * blockBytes)
-		victim.process.SendSignal(t, syscall.SIGUSR1) // The node flushes its databases when it stops.
-		victim.requireHalt(syscall.ENOSPC.Error())
-		victim.disk.releaseSpace()
-		victim.startProcess()
+		targetNode.disk.fillSpace(remainingBlocks * blockBytes)
+		targetNode.process.SendSignal(t, syscall.SIGUSR1) // The node flushes its databases when it stops.
+		targetNode.requireHalt(syscall.ENOSPC.Error())
+		targetNode.disk.releaseSpace()
+		targetNode.startProcess()
 		c.waitUntilHealthy()
-		require.NotContains(t, victim.process.ReadLog(t), damageMessage)
+		require.NotContains(t, targetNode.process.ReadLog(t), damageMessage)
 	}
-	victim.stopProcess()
+	targetNode.stopProcess()
 	var manifestPaths []string // Each start creates a manifest with a higher number.
 	for number := range 200 {
-		manifestPaths = append(manifestPaths, fmt.Sprintf("%s/MANIFEST-%06d", victim.listStoreFiles("replica-*")[0], number))
+		manifestPaths = append(manifestPaths, fmt.Sprintf("%s/MANIFEST-%06d", targetNode.listStoreFiles("replica-*")[0], number))
 	}
 	for _, calls := range []string{"write", "fsync,fdatasync"} {
-		victim.startWithFailingCalls(calls, "ENOSPC", manifestPaths...)
-		victim.requireHalt(syscall.ENOSPC.Error())
+		targetNode.startWithFailingCalls(calls, "ENOSPC", manifestPaths...)
+		targetNode.requireHalt(syscall.ENOSPC.Error())
 	}
-	victim.startProcess()
+	targetNode.startProcess()
 	c.waitUntilHealthy()
 	killNodes(c.listNodes(storageRole)[1])
 	c.requireStoredValues(value)

@@ -28,20 +28,20 @@ func TestLargeClusterSurvivesDeadNodesAndAZoneCut(t *testing.T) {
 	}
 	report := c.runUnderLoad(c.newLoadConfig(), func() {
 		c.runSubcommand("split", "pods", "--parts", fmt.Sprint(c.options.shardCount))
-		// The victims share a zone, so that each shard keeps its majority.
-		victims := nodesByZone[2][1:][:len(c.nodes)/20]
+		// The target nodes share a zone, so that each shard keeps its majority.
+		targetNodes := nodesByZone[2][1:][:len(c.nodes)/20]
 		killTime := time.Now()
-		killNodes(victims...)
+		killNodes(targetNodes...)
 		c.waitForStatus("all replicas have left the dead nodes", func(status admin.Status) error {
 			for _, shard := range status.Shards {
-				if replicas := c.listReplicas(status, shard.ID); len(replicas) != 3 || len(excludeNodes(replicas, victims...)) != 3 {
+				if replicas := c.listReplicas(status, shard.ID); len(replicas) != 3 || len(excludeNodes(replicas, targetNodes...)) != 3 {
 					return fmt.Errorf("shard %d is on %v", shard.ID, replicas)
 				}
 			}
 			return nil
 		})
-		t.Logf("the replicas of %d of %d nodes were replaced after %v", len(victims), len(c.nodes), time.Since(killTime))
-		startNodes(victims...)
+		t.Logf("the replicas of %d of %d nodes were replaced after %v", len(targetNodes), len(c.nodes), time.Since(killTime))
+		startNodes(targetNodes...)
 		c.waitUntilHealthy()
 
 		cut := c.network.cutLinks(nodesByZone[0], nodesByZone[1])

@@ -39,19 +39,19 @@ func (d *disk) failWriteback() (undo func()) {
 	return func() { setBlockCount(usage.Blocks) }
 }
 
-func startAccident(t *testing.T, options clusterOptions) *accident {
+func startDiskFault(t *testing.T, options clusterOptions) *diskFault {
 	t.Parallel()
-	accidentSlots <- struct{}{}
-	t.Cleanup(func() { <-accidentSlots })
-	options.shardCount = accidentShardCount
-	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+	diskFaultSlots <- struct{}{}
+	t.Cleanup(func() { <-diskFaultSlots })
+	options.shardCount = diskFaultShardCount
+	a := &diskFault{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 	a.placeMarkers()
 	a.writeMarkers()
 	return a
 }
 
 func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
-	a := startAccident(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
+	a := startDiskFault(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
 	nodes := a.listNodes(storageRole)
 	// Background work on a database can fail before the log does, so the fault repeats until it reaches a log.
 	const maxRoundCount = 10
@@ -70,7 +70,7 @@ func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 
 // failSyncsAndRestart fails the disks' writeback until a majority of nodes has halted, and restarts all of
 // them. It returns how many halted in a log write and kept their page cache.
-func (a *accident) failSyncsAndRestart(nodes []*node) (logFailureCount int) {
+func (a *diskFault) failSyncsAndRestart(nodes []*node) (logFailureCount int) {
 	var undoes []func()
 	pauseNodes(nodes...)
 	for _, n := range nodes {
@@ -110,7 +110,7 @@ func (a *accident) failSyncsAndRestart(nodes []*node) (logFailureCount int) {
 }
 
 func TestTornWritesOnAllNodesNeedNoOperator(t *testing.T) {
-	a := startAccident(t, clusterOptions{hasCombinedRoles: true, diskBytes: 512 << 20})
+	a := startDiskFault(t, clusterOptions{hasCombinedRoles: true, diskBytes: 512 << 20})
 	cutPower(a.nodes...)
 	for _, n := range a.nodes {
 		require.NoError(t, waltest.AppendTornRecord(vfs.Default, n.getLogDirectory()))
@@ -121,25 +121,25 @@ func TestTornWritesOnAllNodesNeedNoOperator(t *testing.T) {
 	a.requireMarkers()
 }
 
-// Only the leader and the victim have the last write, and no other node runs that could witness it.
+// Only the leader and the target node have the last write, and no other node runs that could witness it.
 func TestDamagedLogTailLosesNoWrite(t *testing.T) {
 	for _, damage := range waltest.TailDamages {
 		t.Run(damage.Name, func(t *testing.T) {
-			a := startAccident(t, clusterOptions{hasCombinedRoles: true})
-			leader, victim, lagging := a.listMembers()
+			a := startDiskFault(t, clusterOptions{hasCombinedRoles: true})
+			leader, targetNode, lagging := a.listMembers()
 			killNodes(lagging)
 			a.writeMarkers()
-			killNodes(leader, victim)
-			require.NoError(t, waltest.DropUnfinishedWrite(vfs.Default, victim.getLogDirectory()))
-			require.NoError(t, damage.DamageLog(vfs.Default, victim.getLogDirectory()))
-			startNodes(victim, lagging)
-			victim.waitForLog("is damaged", 1)
+			killNodes(leader, targetNode)
+			require.NoError(t, waltest.DropUnfinishedWrite(vfs.Default, targetNode.getLogDirectory()))
+			require.NoError(t, damage.DamageLog(vfs.Default, targetNode.getLogDirectory()))
+			startNodes(targetNode, lagging)
+			targetNode.waitForLog("is damaged", 1)
 			// The timeout exceeds the grace period of the disk check, plus an election.
 			ctx, cancel := context.WithTimeout(t.Context(), 3*longGap)
 			defer cancel()
 			for ctx.Err() == nil {
-				_, err := a.client.Delete(ctx, getMarkerPrefix(accidentShardCount-1)+"absent")
-				require.Error(t, err, "the victim has voted")
+				_, err := a.client.Delete(ctx, getMarkerPrefix(diskFaultShardCount-1)+"absent")
+				require.Error(t, err, "the target node has voted")
 				time.Sleep(100 * time.Millisecond)
 			}
 			leader.startProcess()

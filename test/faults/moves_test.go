@@ -23,7 +23,7 @@ import (
 type moveTrial struct {
 	*testCluster
 	random *rand.Rand
-	// observer uses the first gateway, which is never a victim.
+	// observer uses the first gateway, which is never a target node.
 	observer *admin.Client
 }
 
@@ -39,10 +39,10 @@ func TestFaultInEachPhaseOfAMove(t *testing.T) {
 	faultCount := 0
 	c.runUnderLoad(c.newLoadConfig(), func() {
 		for range selectSize(1, 3) {
-			for _, victim := range []string{"source leader", "destination leader", "controller", "gateway"} {
+			for _, targetNode := range []string{"source leader", "destination leader", "controller", "gateway"} {
 				for _, phase := range movePhases {
 					for _, action := range selectSize([]string{selectElement(trial.random, actions)}, actions) {
-						harness.WaitUntil(t, "a move is observed in phase "+phase, func() error { return trial.injectFault(action, victim, phase) })
+						harness.WaitUntil(t, "a move is observed in phase "+phase, func() error { return trial.injectFault(action, targetNode, phase) })
 						faultCount++
 					}
 				}
@@ -55,14 +55,14 @@ func TestFaultInEachPhaseOfAMove(t *testing.T) {
 
 // injectFault runs one move to its end. It returns an error if it did not observe the phase, and
 // has then injected nothing.
-func (m moveTrial) injectFault(action, victimName, phase string) error {
+func (m moveTrial) injectFault(action, targetNodeName, phase string) error {
 	status := m.waitUntilHealthy()
 	source := findOwner(status, eventsPrefix)
 	destination := 3 - source
-	victim := m.getNode(map[string]domain.NodeID{
+	targetNode := m.getNode(map[string]domain.NodeID{
 		"source leader": findShard(status, source).Leader, "destination leader": findShard(status, destination).Leader,
 		"controller": status.Catalog.Leader, "gateway": m.listNodes(gatewayRole)[1].ID,
-	}[victimName])
+	}[targetNodeName])
 	goal, err := requestMove(harness.NewContext(m.t), m.observer, eventsPrefix, destination)
 	require.NoError(m.t, err)
 	if !m.waitForPhase(goal, phase) {
@@ -70,17 +70,17 @@ func (m moveTrial) injectFault(action, victimName, phase string) error {
 	}
 	offset := time.Duration(m.random.Int64N(int64(time.Millisecond)))
 	time.Sleep(offset)
-	victim.pauseProcess() // Unlike the action, this takes effect within microseconds.
-	m.t.Logf("%s %s of the %s (%s), %v after observing phase %s", time.Now().Format("15:04:05.000"), action, victimName, victim, offset, phase)
+	targetNode.pauseProcess() // Unlike the action, this takes effect within microseconds.
+	m.t.Logf("%s %s of the %s (%s), %v after observing phase %s", time.Now().Format("15:04:05.000"), action, targetNodeName, targetNode, offset, phase)
 
-	// The move must finish without the victim.
+	// The move must finish without the target node.
 	if action == "kill" {
-		killNodes(victim)
+		killNodes(targetNode)
 		m.waitForPhase(goal, "")
-		startNodes(victim)
+		startNodes(targetNode)
 	} else {
-		partition := m.network.cutLinks([]*node{victim}, excludeNodes(m.nodes, victim))
-		victim.resumeProcess()
+		partition := m.network.cutLinks([]*node{targetNode}, excludeNodes(m.nodes, targetNode))
+		targetNode.resumeProcess()
 		m.waitForPhase(goal, "")
 		time.Sleep(100 * time.Millisecond)
 		require.True(m.t, partition.restoreLinks(), "the partition dropped no packet")

@@ -31,13 +31,13 @@ const (
 // faultKind is one way to fail.
 type faultKind struct {
 	name string
-	// role selects the victims. It is empty for a fault that selects its own.
+	// role selects the target nodes. It is empty for a fault that selects its own.
 	role cluster.Role
 	// canOverlap allows the fault to start while another one lasts.
 	canOverlap     bool
 	needsIsolation bool
 	// inject starts the fault. repair ends it, and reports whether it had an observable effect.
-	inject func(n *nemesis, victims []*node) (repair func() (isEffective bool))
+	inject func(n *nemesis, targetNodes []*node) (repair func() (isEffective bool))
 }
 
 // nemesis injects faults in rounds. A round starts on a healthy cluster and has one fault, or two
@@ -123,13 +123,13 @@ func (n *nemesis) runRound(kinds []faultKind) (remaining []faultKind) {
 	}
 	var repairs []func()
 	for _, kind := range kinds {
-		victims := n.selectVictims(kind.role)
-		if kind.role != "" && len(victims) == 0 {
+		targetNodes := n.selectTargetNodes(kind.role)
+		if kind.role != "" && len(targetNodes) == 0 {
 			remaining = append(remaining, kind)
 			continue
 		}
-		n.t.Logf("%s %s %v", time.Now().Format("15:04:05.000"), kind.name, victims)
-		repair := kind.inject(n, victims)
+		n.t.Logf("%s %s %v", time.Now().Format("15:04:05.000"), kind.name, targetNodes)
+		repair := kind.inject(n, targetNodes)
 		repairs = append(repairs, func() {
 			if repair() {
 				n.effectiveCounts[kind.name]++
@@ -155,8 +155,8 @@ func (n *nemesis) runRound(kinds []faultKind) (remaining []faultKind) {
 	return remaining
 }
 
-// selectVictims returns up to a minority of the unaffected nodes with role, and prefers a leader.
-func (n *nemesis) selectVictims(role cluster.Role) []*node {
+// selectTargetNodes returns up to a minority of the unaffected nodes with role, and prefers a leader.
+func (n *nemesis) selectTargetNodes(role cluster.Role) []*node {
 	candidates := slices.DeleteFunc(slices.Clone(n.unaffected), func(candidate *node) bool { return !candidate.HasRole(role) })
 	n.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	shard, count := selectElement(n.random, n.status.Shards), 1+n.random.IntN(n.minoritySize)
@@ -172,10 +172,10 @@ func (n *nemesis) selectVictims(role cluster.Role) []*node {
 	return n.reserveNodes(candidates[:min(count, len(candidates))])
 }
 
-// reserveNodes excludes victims from the round's other fault, and returns them.
-func (n *nemesis) reserveNodes(victims []*node) []*node {
-	n.unaffected = excludeNodes(n.unaffected, victims...)
-	return victims
+// reserveNodes excludes targetNodes from the round's other fault, and returns them.
+func (n *nemesis) reserveNodes(targetNodes []*node) []*node {
+	n.unaffected = excludeNodes(n.unaffected, targetNodes...)
+	return targetNodes
 }
 
 func (n *nemesis) logCounts() {

@@ -13,17 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// addDelayProxies redirects the future peer connections of victim through this process, which delays
-// what victim sends by the current value of the result. Not every kernel has netem.
-func (n *network) addDelayProxies(victim *node, nodes []*node) *atomic.Int64 {
+// addDelayProxies redirects the future peer connections of targetNode through this process, which delays
+// what targetNode sends by the current value of the result. Not every kernel has netem.
+func (n *network) addDelayProxies(targetNode *node, nodes []*node) *atomic.Int64 {
 	delay := &atomic.Int64{}
 	script := "add chain " + n.table + " proxies { type nat hook output priority -100; }"
 	for _, target := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(n.t, err)
 		n.t.Cleanup(func() { _ = listener.Close() })
-		dialers, requestDelay, responseDelay := fmt.Sprint(victim.getGroupID()), delay, &atomic.Int64{}
-		if target == victim {
+		dialers, requestDelay, responseDelay := fmt.Sprint(targetNode.getGroupID()), delay, &atomic.Int64{}
+		if target == targetNode {
 			dialers, requestDelay, responseDelay = "> "+strconv.Itoa(firstGroupID), responseDelay, requestDelay
 		}
 		_, port, _ := net.SplitHostPort(target.PeerAddress) // The address is valid.

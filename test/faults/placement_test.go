@@ -30,8 +30,8 @@ func TestThreeZonesFailInTurn(t *testing.T) {
 	})
 	requireNoClientError(t, c.runUnderLoad(c.newLoadConfig(), func() {
 		for _, zone := range threeZones {
-			victims := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Zone != zone })
-			killNodes(victims...)
+			targetNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Zone != zone })
+			killNodes(targetNodes...)
 			c.waitForStatus("the other zones have replaced the replicas of zone "+zone, func(status admin.Status) error {
 				for _, shard := range status.Shards {
 					if shard.Leader == 0 || slices.ContainsFunc(c.listReplicas(status, shard.ID), func(n *node) bool { return n.Zone == zone }) {
@@ -42,7 +42,7 @@ func TestThreeZonesFailInTurn(t *testing.T) {
 			})
 			c.waitForProblem("has 2 of its 3 replicas in zone")
 			startTime := time.Now()
-			startNodes(victims...)
+			startNodes(targetNodes...)
 			c.waitUntilHealthy()
 			t.Logf("zone %s has its replicas again after %v", zone, time.Since(startTime))
 		}

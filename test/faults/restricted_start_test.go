@@ -41,7 +41,7 @@ func TestStartInRestrictedEnvironments(t *testing.T) {
 			n.command = append([]string{"unshare", "--mount", "sh", "-c", script, "sh", n.getMountPoint()}, n.command...)
 		},
 	} {
-		runWithCombinedRoles(t, name, func(a *accident) {
+		runWithCombinedRoles(t, name, func(a *diskFault) {
 			killNodes(a.nodes...)
 			for _, n := range a.nodes {
 				restrictNode(n)

@@ -22,33 +22,33 @@ func TestScrubRepairsDefectsThatNoRequestTouches(t *testing.T) {
 	value := c.putStoredValues()
 	storageNodes, coordinator := c.listNodes(storageRole), c.listNodes(coordinatorRole)[0]
 	for _, defect := range []struct {
-		victim  *node
-		pattern string
-		inject  func(t *testing.T, path string)
-		kind    cluster.AlarmKind
+		targetNode *node
+		pattern    string
+		inject     func(t *testing.T, path string)
+		kind       cluster.AlarmKind
 	}{
 		{storageNodes[0], "replica-*/*.blob", flipMiddleByte, cluster.AlarmDamaged},
 		{storageNodes[1], "replica-*", deleteLastRecord, cluster.AlarmDiverged},
 		{coordinator, "replica-*", deleteLastRecord, cluster.AlarmDiverged},
 	} {
 		// A node's first pass follows its start, and the leader's pass starts the comparison.
-		members := c.listNodes(defect.victim.Roles[0])
-		defect.victim.stopProcess()
-		killNodes(excludeNodes(members, defect.victim)...)
-		defect.inject(t, defect.victim.listStoreFiles(defect.pattern)[0])
+		members := c.listNodes(defect.targetNode.Roles[0])
+		defect.targetNode.stopProcess()
+		killNodes(excludeNodes(members, defect.targetNode)...)
+		defect.inject(t, defect.targetNode.listStoreFiles(defect.pattern)[0])
 		startNodes(members...)
-		c.waitForStatus(fmt.Sprintf("%s has resolved the alarm %q", defect.victim, defect.kind), func(status admin.Status) error {
+		c.waitForStatus(fmt.Sprintf("%s has resolved the alarm %q", defect.targetNode, defect.kind), func(status admin.Status) error {
 			for _, member := range members {
 				alarms := status.Nodes[member.ID-1].Alarms
 				isRepaired := slices.ContainsFunc(alarms, func(alarm cluster.Alarm) bool { return alarm.Kind == defect.kind && alarm.IsResolved })
-				if isRepaired != (member == defect.victim) {
+				if isRepaired != (member == defect.targetNode) {
 					return fmt.Errorf("%s has the alarms %v", member, alarms)
 				}
 			}
 			return nil
 		})
 		c.waitUntilHealthy()
-		require.NotContains(t, defect.victim.process.ReadLog(t), quarantineMessage)
+		require.NotContains(t, defect.targetNode.process.ReadLog(t), quarantineMessage)
 	}
 	killNodes(storageNodes[2]) // Only rebuilt replicas remain.
 	c.requireStoredValues(value)

@@ -81,8 +81,8 @@ func TestOtherShardsServeDuringAShardOutage(t *testing.T) {
 
 	requireNoClientError(t, c.runUnderLoad(config, func() {
 		for _, failed := range []domain.ShardID{1, 2} {
-			victims := c.listReplicas(c.waitUntilHealthy(), failed)
-			killNodes(victims...)
+			targetNodes := c.listReplicas(c.waitUntilHealthy(), failed)
+			killNodes(targetNodes...)
 			c.waitForProblem(fmt.Sprintf("shard %d has no leader", failed))
 			shortContext, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 			_, err := core.ConfigMaps(getNamespace(failed)).List(shortContext, metav1.ListOptions{})
@@ -98,7 +98,7 @@ func TestOtherShardsServeDuringAShardOutage(t *testing.T) {
 					require.NoError(t, err, "%s: %s", path, body)
 				}
 			}
-			startNodes(victims...)
+			startNodes(targetNodes...)
 			c.waitUntilHealthy()
 			exerciseNamespace(getNamespace(failed))
 			watches[metav1.NamespaceAll].requireExpectedEvents(t)

@@ -25,13 +25,13 @@ var (
 )
 
 // runInThreeZones runs body on a cluster with one storage node in each zone, and coordinatorsPerZone coordinators.
-func runInThreeZones(t *testing.T, name string, coordinatorsPerZone int, body func(a *accident)) {
+func runInThreeZones(t *testing.T, name string, coordinatorsPerZone int, body func(a *diskFault)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		accidentSlots <- struct{}{}
-		t.Cleanup(func() { <-accidentSlots })
-		options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, storageZones: threeZones, coordinatorZones: slices.Repeat(threeZones, coordinatorsPerZone)}
-		a := &accident{testCluster: startCluster(t, options), markers: map[string]string{}}
+		diskFaultSlots <- struct{}{}
+		t.Cleanup(func() { <-diskFaultSlots })
+		options := clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3, storageZones: threeZones, coordinatorZones: slices.Repeat(threeZones, coordinatorsPerZone)}
+		a := &diskFault{testCluster: startCluster(t, options), markers: map[string]string{}}
 		a.waitForCatalogReplicas(3 * coordinatorsPerZone)
 		a.placeMarkers()
 		a.writeMarkers()
@@ -66,12 +66,12 @@ func stopMachines(nodes ...*node) {
 	}
 }
 
-func (a *accident) listZoneNodes(zone string) []*node {
+func (a *diskFault) listZoneNodes(zone string) []*node {
 	return slices.DeleteFunc(a.listDiskNodes(), func(n *node) bool { return n.Zone != zone })
 }
 
 // requireServiceWithout checks that the cluster accepts writes while absent are down, and has all data once they have returned.
-func (a *accident) requireServiceWithout(absent ...*node) {
+func (a *diskFault) requireServiceWithout(absent ...*node) {
 	a.t.Helper()
 	a.writeMarkers()
 	for _, n := range excludeNodes(a.nodes, absent...) {
@@ -83,28 +83,28 @@ func (a *accident) requireServiceWithout(absent ...*node) {
 
 // The cases are the rows of the table in docs/recovery.md#restarted-machines. Coordinators 1 and 4 are in zone a.
 func TestRestartsOfSixCoordinators(t *testing.T) {
-	runInThreeZones(t, "processes restart with a majority alive", 2, func(a *accident) {
+	runInThreeZones(t, "processes restart with a majority alive", 2, func(a *diskFault) {
 		killNodes(a.nodes[:6]...)
 		startNodes(a.nodes[2:6]...)
 		a.requireServiceWithout(a.nodes[:2]...)
 	})
-	runInThreeZones(t, "all machines lose power", 2, func(a *accident) {
+	runInThreeZones(t, "all machines lose power", 2, func(a *diskFault) {
 		stopMachines(a.listDiskNodes()...)
 		startNodes(a.listDiskNodes()...)
 		a.requireServiceWithout()
 	})
-	runInThreeZones(t, "one is lost and the machine of another restarts", 2, func(a *accident) {
+	runInThreeZones(t, "one is lost and the machine of another restarts", 2, func(a *diskFault) {
 		stopMachines(a.nodes[:2]...)
 		startNodes(a.nodes[1])
 		a.requireServiceWithout(a.nodes[0])
 	})
-	runInThreeZones(t, "all lose power and one does not return", 2, func(a *accident) {
+	runInThreeZones(t, "all lose power and one does not return", 2, func(a *diskFault) {
 		stopMachines(a.listDiskNodes()...)
 		startNodes(a.listDiskNodes()[1:]...)
 		a.requireServiceWithout(a.nodes[0])
 	})
 	runInThreeZones(t, "a zone is lost and one machine restarts", 2, requireRestartWithoutAZone)
-	runInThreeZones(t, "a zone is lost and two machines restart", 2, func(a *accident) {
+	runInThreeZones(t, "a zone is lost and two machines restart", 2, func(a *diskFault) {
 		zone, restarted := a.listZoneNodes("a"), a.nodes[1:3]
 		stopMachines(slices.Concat(zone, restarted)...)
 		startNodes(restarted...)
@@ -127,7 +127,7 @@ func TestRestartsOfSixCoordinators(t *testing.T) {
 	})
 }
 
-func requireRestartWithoutAZone(a *accident) {
+func requireRestartWithoutAZone(a *diskFault) {
 	zone := a.listZoneNodes("a")
 	stopMachines(zone...)
 	a.writeMarkers()
@@ -137,7 +137,7 @@ func requireRestartWithoutAZone(a *accident) {
 }
 
 func TestGrowthFromThreeCoordinatorsToSix(t *testing.T) {
-	runInThreeZones(t, "under load", 1, func(a *accident) {
+	runInThreeZones(t, "under load", 1, func(a *diskFault) {
 		requireNoClientError(a.t, a.runAndRecover(func() {
 			for _, zone := range threeZones {
 				startNodes(a.addNode(cluster.Node{ID: domain.NodeID(len(a.nodes) + 1), Roles: []cluster.Role{coordinatorRole}, Zone: zone}))

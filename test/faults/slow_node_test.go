@@ -20,7 +20,7 @@ import (
 
 const slowNodeDelay = 40 * time.Millisecond
 
-// slowdown keeps one resource of the victim slow until isDone returns true.
+// slowdown keeps one resource of the target node slow until isDone returns true.
 type slowdown func(c *slowNodeCluster, isDone func() bool)
 
 var slowdowns = map[string]slowdown{
@@ -32,10 +32,10 @@ var slowdowns = map[string]slowdown{
 	// The control shows how much the latencies vary without a fault.
 	"none": func(_ *slowNodeCluster, isDone func() bool) { repeatStalls(func() {}, func() {}, isDone) },
 	"disk": func(c *slowNodeCluster, isDone func() bool) {
-		repeatStalls(c.victim.disk.blockWrites, c.victim.disk.unblockWrites, isDone)
+		repeatStalls(c.targetNode.disk.blockWrites, c.targetNode.disk.unblockWrites, isDone)
 	},
 	"CPU": func(c *slowNodeCluster, isDone func() bool) {
-		repeatStalls(c.victim.pauseProcess, c.victim.resumeProcess, isDone)
+		repeatStalls(c.targetNode.pauseProcess, c.targetNode.resumeProcess, isDone)
 	},
 }
 
@@ -49,10 +49,10 @@ func repeatStalls(stall, resume func(), isDone func() bool) {
 	}
 }
 
-// slowNodeCluster follows the number of shards that its victim leads, and the status of that node.
+// slowNodeCluster follows the number of shards that its target node leads, and the status of that node.
 type slowNodeCluster struct {
 	*testCluster
-	victim       *node
+	targetNode   *node
 	sendDelay    *atomic.Int64
 	leaderCount  atomic.Int64
 	slowResource atomic.Value
@@ -65,19 +65,19 @@ func startSlowNodeCluster(t testing.TB, diskBytes int64) *slowNodeCluster {
 	status := c.waitUntilHealthy()
 	podShard := findOwner(status, podsPrefix)
 	replicas := c.listReplicas(status, podShard)
-	c.victim, c.sendDelay = replicas[0], c.network.addDelayProxies(replicas[0], c.nodes)
-	// Only new connections pass through the proxies, so the victim restarts. It then wins the election for
+	c.targetNode, c.sendDelay = replicas[0], c.network.addDelayProxies(replicas[0], c.nodes)
+	// Only new connections pass through the proxies, so the target node restarts. It then wins the election for
 	// the pods, because the other running replica lacks a write.
-	harness.WaitUntil(t, "the victim leads the pods", func() error {
-		killNodes(c.victim, replicas[1])
-		startNodes(c.victim)
+	harness.WaitUntil(t, "the target node leads the pods", func() error {
+		killNodes(c.targetNode, replicas[1])
+		startNodes(c.targetNode)
 		c.putKey(podsPrefix+"default/election", "")
 		killNodes(replicas[2])
 		startNodes(replicas[1])
 		c.deleteKey(podsPrefix + "default/election")
 		startNodes(replicas[2])
 		leader := findShard(c.waitUntilHealthy(), podShard).Leader
-		if leader != c.victim.ID {
+		if leader != c.targetNode.ID {
 			return fmt.Errorf("node %d has taken over", leader)
 		}
 		return nil
@@ -85,17 +85,17 @@ func startSlowNodeCluster(t testing.TB, diskBytes int64) *slowNodeCluster {
 	startLoop(t, func(ctx context.Context) {
 		var status admin.Status
 		if c.adminClient.Call(ctx, admin.MethodStatus, admin.StatusRequest{}, &status) == nil && status.IsReady {
-			c.leaderCount.Store(int64(len(slices.DeleteFunc(status.Shards, func(shard admin.Shard) bool { return shard.Leader != c.victim.ID }))))
-			c.slowResource.Store(status.Nodes[c.victim.ID-1].SlowResource)
+			c.leaderCount.Store(int64(len(slices.DeleteFunc(status.Shards, func(shard admin.Shard) bool { return shard.Leader != c.targetNode.ID }))))
+			c.slowResource.Store(status.Nodes[c.targetNode.ID-1].SlowResource)
 		}
 		time.Sleep(100 * time.Millisecond)
 	})
-	c.waitUntilVictimLeads()
+	c.waitUntilTargetNodeLeads()
 	return c
 }
 
-func (c *slowNodeCluster) waitUntilVictimLeads() {
-	require.Eventually(c.t, func() bool { return c.leaderCount.Load() > 0 }, harness.Timeout, 50*time.Millisecond, "%s leads no shard", c.victim)
+func (c *slowNodeCluster) waitUntilTargetNodeLeads() {
+	require.Eventually(c.t, func() bool { return c.leaderCount.Load() > 0 }, harness.Timeout, 50*time.Millisecond, "%s leads no shard", c.targetNode)
 }
 
 func TestSlowNodeLosesAndRegainsItsLeaderships(t *testing.T) {
@@ -103,10 +103,10 @@ func TestSlowNodeLosesAndRegainsItsLeaderships(t *testing.T) {
 	requireNoClientError(t, c.runUnderLoad(c.newLoadConfig(), func() {
 		deadline := time.Now().Add(harness.Timeout)
 		slowdowns["network"](c, func() bool {
-			require.True(t, time.Now().Before(deadline), "%s still leads, or the status does not name it", c.victim)
+			require.True(t, time.Now().Before(deadline), "%s still leads, or the status does not name it", c.targetNode)
 			return c.leaderCount.Load() == 0 && c.slowResource.Load() != ""
 		})
-		c.waitUntilVictimLeads()
+		c.waitUntilTargetNodeLeads()
 	}))
 }
 
@@ -131,7 +131,7 @@ func BenchmarkSlowNode(b *testing.B) {
 					return time.Since(startTime) > (settleSeconds+measuredSeconds)*time.Second
 				})
 				endTime := time.Now()
-				c.waitUntilVictimLeads()
+				c.waitUntilTargetNodeLeads()
 				b.ReportMetric(time.Since(endTime).Seconds(), "return-s")
 			})
 			requireNoClientError(b, report)

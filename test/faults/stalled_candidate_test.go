@@ -27,7 +27,7 @@ func parseLastTerm(t *testing.T, log string) int {
 // votes before its term is durable, it could lead the term both before and after a crash.
 func TestCandidateWithAStalledDiskRequestsNoVote(t *testing.T) {
 	skipUnlessIsolated(t)
-	a := startAccident(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
+	a := startDiskFault(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
 	_, _, lagging := a.listMembers()
 	killNodes(lagging)
 	a.writeMarkers()

@@ -22,7 +22,7 @@ const (
 	copyOverDirectory  = `cp --archive "$1/." "$2"`
 )
 
-// The victim and the leader die before a witness has stored a mark of the victim that covers the last write.
+// The target node and the leader die before a witness has stored an LSN of the target node that covers the last write.
 func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 	skipUnlessIsolated(t)
 	for name, test := range map[string]struct {
@@ -36,26 +36,26 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			accidentSlots <- struct{}{}
-			t.Cleanup(func() { <-accidentSlots })
-			options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3}
+			diskFaultSlots <- struct{}{}
+			t.Cleanup(func() { <-diskFaultSlots })
+			options := clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3}
 			if test.lacksBirthTime {
 				options.diskBytes = 1 << 30
 			}
-			a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+			a := &diskFault{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 			a.placeMarkers()
 			if test.lacksBirthTime {
 				a.moveToSmallInodes(a.listNodes(storageRole))
 			}
 			a.writeMarkers()
-			leader, victim, lagging := a.listMembers()
+			leader, targetNode, lagging := a.listMembers()
 			time.Sleep(3 * time.Second) // Idle replicas store their commit indexes.
-			oldDisk, coordinators := victim.copyRunningDisk(), a.listNodes(coordinatorRole)
+			oldDisk, coordinators := targetNode.copyRunningDisk(), a.listNodes(coordinatorRole)
 			uninformed := coordinators
 			if test.wipesWitness {
 				uninformed = coordinators[1:]
 			}
-			key := a.writeWithoutMark(victim, uninformed)
+			key := a.writeWithoutLSN(targetNode, uninformed)
 			readKey := func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), attemptTimeout)
 				defer cancel()
@@ -63,30 +63,30 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 				return err
 			}
 
-			markerInode := victim.getMarkerInode()
-			harness.RequireCommand(t, "sh", "-c", test.script, "sh", oldDisk, victim.getDataDirectory())
+			markerInode := targetNode.getMarkerInode()
+			harness.RequireCommand(t, "sh", "-c", test.script, "sh", oldDisk, targetNode.getDataDirectory())
 			if test.lacksBirthTime {
-				victim.reuseMarkerInode(markerInode)
+				targetNode.reuseMarkerInode(markerInode)
 			}
 			if test.wipesWitness {
 				coordinators[0].restartWithEmptyDisk()
 			}
-			startNodes(append(uninformed, victim, lagging)...)
+			startNodes(append(uninformed, targetNode, lagging)...)
 			require.Error(t, readKey(), "the copy votes without an answer from the leader")
-			killNodes(victim)
-			startNodes(victim)
+			killNodes(targetNode)
+			startNodes(targetNode)
 			require.Error(t, readKey(), "the copy votes after a restart")
-			require.Error(t, victim.checkReadiness(), "the node is ready while its replicas wait")
+			require.Error(t, targetNode.checkReadiness(), "the node is ready while its replicas wait")
 			leader.startProcess()
 			a.requireMarkers()
-			victim.waitUntilReady()
+			targetNode.waitUntilReady()
 		})
 	}
 }
 
-// writeWithoutMark writes a marker to shard 1, which follower stores only once it is cut off from all nodes.
+// writeWithoutLSN writes a marker to shard 1, which follower stores only once it is cut off from all nodes.
 // It then kills coordinators and all storage nodes.
-func (a *accident) writeWithoutMark(follower *node, coordinators []*node) (key string) {
+func (a *diskFault) writeWithoutLSN(follower *node, coordinators []*node) (key string) {
 	const value = "on no witness"
 	key = getMarkerPrefix(0) + "unwitnessed"
 	follower.pauseProcess()
@@ -105,7 +105,7 @@ func (a *accident) writeWithoutMark(follower *node, coordinators []*node) (key s
 }
 
 // moveToSmallInodes moves the data of nodes to file systems with 128-byte inodes, which have no birth time.
-func (a *accident) moveToSmallInodes(nodes []*node) {
+func (a *diskFault) moveToSmallInodes(nodes []*node) {
 	killNodes(nodes...)
 	for _, n := range nodes {
 		archive := filepath.Join(n.directory, "data.tar")

@@ -203,10 +203,10 @@ func TestProgressNeverOvertakesADelayedShard(t *testing.T) {
 	delayed := c.listReplicas(status, 2)
 	requireNoClientError(t, c.runUnderLoad(config, func() {
 		for range selectSize(30, 300) {
-			victims := selectElement(random, [][]*node{delayed, delayed[:1], delayed[1:2], delayed[2:]})
-			pauseNodes(victims...)
+			targetNodes := selectElement(random, [][]*node{delayed, delayed[:1], delayed[1:2], delayed[2:]})
+			pauseNodes(targetNodes...)
 			time.Sleep(time.Duration(random.IntN(150)) * time.Millisecond)
-			resumeNodes(victims...)
+			resumeNodes(targetNodes...)
 			time.Sleep(20 * time.Millisecond)
 		}
 	}))
@@ -260,20 +260,20 @@ func TestConflictsAndKillsDoNotStallWatches(t *testing.T) {
 	report := c.runUnderLoad(config, func() {
 		watch := c.openWatch("/registry/", c.getRevision()+1)
 		for round := range selectSize(4, 40) {
-			victim := c.listNodes(gatewayRole)[round/2%defaultGatewayCount]
+			targetNode := c.listNodes(gatewayRole)[round/2%defaultGatewayCount]
 			if round%2 == 0 {
-				victim = c.waitForLeader(findOwner(c.waitUntilHealthy(), podsPrefix))
+				targetNode = c.waitForLeader(findOwner(c.waitUntilHealthy(), podsPrefix))
 			}
-			killNodes(victim)
+			killNodes(targetNode)
 
-			// A watch over all shards passes the current revision while the victim is still down.
+			// A watch over all shards passes the current revision while the target node is still down.
 			startTime, revision := time.Now(), c.getRevision()
 			for deliveredRevision := int64(0); deliveredRevision <= revision; {
 				events := watch.receiveEvents(1)
 				deliveredRevision = events[len(events)-1].Kv.ModRevision
 			}
 			longestLag = max(longestLag, time.Since(startTime))
-			startNodes(victim)
+			startNodes(targetNode)
 			c.waitUntilHealthy()
 		}
 	})

@@ -11,7 +11,7 @@ import (
 
 // Empty coordinators that reach no other node must not found a new cluster: their volumes may only be unmounted.
 func TestClusterOfWipedCoordinatorsCostsTheStorageNodesNothing(t *testing.T) {
-	a := &accident{testCluster: startCluster(t, clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3}), markers: map[string]string{}}
+	a := &diskFault{testCluster: startCluster(t, clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3}), markers: map[string]string{}}
 	a.placeMarkers()
 	a.writeMarkers()
 	killNodes(a.nodes...)

@@ -158,12 +158,12 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 	t.Run("metrics and status name the resources of a dead shard", func(t *testing.T) {
 		var status harness.Status
 		require.NoError(t, json.Unmarshal([]byte(d.runAdminCommand(t, "status", "--output", "json")), &status))
-		victim := status.GetShard(2).Leader
-		nodes[victim].Kill()
+		targetNode := status.GetShard(2).Leader
+		nodes[targetNode].Kill()
 		harness.WaitUntil(t, "the metrics describe the outage", func() error {
 			failed := scrapeMetrics(t, httpClient, urls[0])
 			return errors.Join(
-				failed.checkValue(`kshard_shard_has_leader{shard="2"}`, 0), failed.checkValue(fmt.Sprintf(`kshard_cluster_node_live{node="%d"}`, victim), 0),
+				failed.checkValue(`kshard_shard_has_leader{shard="2"}`, 0), failed.checkValue(fmt.Sprintf(`kshard_cluster_node_live{node="%d"}`, targetNode), 0),
 				failed.checkValue(`kshard_resource_available{resource="events"}`, 0), failed.checkValue(`kshard_resource_available{resource="configmaps"}`, 1),
 				failed.checkRange("kshard_watch_lag_seconds", 2, large),
 			)

@@ -184,7 +184,7 @@ func (d *recoveryDeployment) startUnfinishedRecovery() {
 	defer client.Close()
 	var plan admin.ShardRecovery
 	harness.WaitUntil(d.t, "shard 4 is replaced on the nodes 4 to 6", func() error {
-		request := admin.RecoverShardRequest{Shard: 4, IsEmpty: true, IsFilling: true}
+		request := admin.RecoverShardRequest{Shard: 4, IsEmpty: true, IsRestoring: true}
 		if err := client.Call(harness.NewContext(d.t), admin.MethodRecoverShard, request, &plan); err != nil {
 			return err
 		}

@@ -73,12 +73,12 @@ func (i diskInjector) interruptMembershipChanges() {
 	i.alterStore(nodeIDs[0], i.removeDataDirectory)
 	for range 4 {
 		i.sleepRandomly(200 * time.Millisecond << i.random.IntN(4))
-		victimIDs := selectElement(i.random, [][]uint64{nodeIDs[1:2], nodeIDs[2:3], nodeIDs[1:], nodeIDs})
-		i.logStep("kill nodes %v", victimIDs)
-		for _, nodeID := range victimIDs {
+		targetNodeIDs := selectElement(i.random, [][]uint64{nodeIDs[1:2], nodeIDs[2:3], nodeIDs[1:], nodeIDs})
+		i.logStep("kill nodes %v", targetNodeIDs)
+		for _, nodeID := range targetNodeIDs {
 			i.relayed.killNode(nodeID)
 		}
-		for _, nodeID := range victimIDs {
+		for _, nodeID := range targetNodeIDs {
 			i.relayed.startNode(nodeID)
 		}
 	}
@@ -100,9 +100,9 @@ func (i diskInjector) restoreTwice() {
 // alterStoreBesideLaggingReplica leaves acknowledged writes on nodeIDs[0] and nodeIDs[2] only. It calls alter
 // with the store directory of the former, and starts the latter last.
 func (i diskInjector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter func(storeDirectory string)) {
-	victimID, laggingID, currentID := nodeIDs[0], nodeIDs[1], nodeIDs[2]
+	targetNodeID, laggingID, currentID := nodeIDs[0], nodeIDs[1], nodeIDs[2]
 	i.waitUntilStopIsSafe()
-	delays := linkFaults{{victimID, laggingID}: cutLink, {currentID, laggingID}: cutLink}
+	delays := linkFaults{{targetNodeID, laggingID}: cutLink, {currentID, laggingID}: cutLink}
 	i.requireService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
 	isolation := linkFaults{} // Any other node could relay the entries.
 	for _, node := range i.relayed.nodes {
@@ -111,7 +111,7 @@ func (i diskInjector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter fun
 	i.requireService(fmt.Sprint("link faults ", isolation), func() { i.relayed.linkFaults.Store(&isolation) })
 	defer i.startOutage(i.cluster.GetStatus(i.t), nodeIDs[:3])()
 	i.relayed.killNode(currentID)
-	i.alterStore(victimID, func(storeDirectory string) {
+	i.alterStore(targetNodeID, func(storeDirectory string) {
 		i.relayed.killNode(laggingID) // It must not receive the data that the relay is holding back.
 		alter(storeDirectory)
 	})

@@ -13,9 +13,9 @@
 //	KSHARD_PROMISE_MAX_STALL longest stall during or after a fault; default 10s
 //	KSHARD_PROMISE_FLAGS     flags of `kshard dev`, such as "--memory-limit 256MiB --cache-size 2MiB"
 //
-// The faults in extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT.
+// The faults in extendedOperatorErrors run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT.
 //
-// For TestPromisesHoldUnderAccidents only, whose node logs the flag -artifacts keeps:
+// For TestPromisesHoldUnderOperatorErrors only, whose node logs the flag -artifacts keeps:
 //
 //	KSHARD_PROMISE_LAYOUT     roles of the nodes: combined (the default), combined-5, production or separate
 package promises

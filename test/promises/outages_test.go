@@ -36,16 +36,16 @@ func (i processInjector) killShard() {
 		i.cluster.MovePrefix(i.t, podPrefix+namespaces[index]+"/", uint64(index+1))
 	}
 	i.waitUntilHealthy()
-	w, victim := i.workload, i.status.GetShard(uint64(1+i.random.IntN(minShardCount)))
-	defer i.startOutage(i.status.Status, victim.Replicas)()
-	for _, nodeID := range victim.Replicas {
+	w, targetNode := i.workload, i.status.GetShard(uint64(1+i.random.IntN(minShardCount)))
+	defer i.startOutage(i.status.Status, targetNode.Replicas)()
+	for _, nodeID := range targetNode.Replicas {
 		i.cluster.KillNode(i.t, nodeID)
 	}
 	var healthyPrefixes []string
 	endTime := time.Now().Add(i.maxStall + time.Second)
 	for index := range minShardCount {
 		shard, prefix := i.status.GetShard(uint64(index+1)), podPrefix+namespaces[index]+"/"
-		if lacksMajority(shard, victim.Replicas) {
+		if lacksMajority(shard, targetNode.Replicas) {
 			result := w.sendWrite(w.getSharedClient(), write{key: prefix + "probe", expectedRevision: unconditional}, "")
 			require.Contains(i.t, []outcome{outcomeUnknown, outcomeOverloaded}, result.outcome, "write to shard %d, which has no majority", shard.ID)
 		} else {
@@ -59,7 +59,7 @@ func (i processInjector) killShard() {
 			i.requireNamespaceService(prefix)
 		}
 	}
-	for _, nodeID := range victim.Replicas {
+	for _, nodeID := range targetNode.Replicas {
 		i.cluster.StartNode(i.t, nodeID)
 	}
 }

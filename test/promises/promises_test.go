@@ -49,7 +49,7 @@ func parseRunSettings(t *testing.T, candidates []fault) (settings runSettings) {
 	settings.coldKeyCount, settings.coldClientCount = parseCount(t, "KSHARD_PROMISE_KEYS", 1000), parseCount(t, "KSHARD_PROMISE_CLIENTS", 1)
 	settings.clusterFlags = append([]string{"--memory-limit", "1GiB"}, strings.Fields(os.Getenv("KSHARD_PROMISE_FLAGS"))...)
 	isExcluded := func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) }
-	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents, extendedAccidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
+	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, operatorErrors, extendedOperatorErrors), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
 	settings.faults = slices.DeleteFunc(slices.Clone(candidates), isExcluded)
 	if len(settings.faults) == 0 {
 		t.Skip("KSHARD_PROMISE_FAULT selects no fault of this test")

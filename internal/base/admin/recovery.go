@@ -26,8 +26,8 @@ type RecoverShardRequest struct {
 	Shard domain.ShardID `json:"shard"`
 	// IsEmpty takes no data from a surviving replica.
 	IsEmpty bool `json:"is_empty,omitempty"`
-	// IsFilling keeps clients off the shard's keys until ingest.FinishFill.
-	IsFilling bool `json:"is_filling,omitempty"`
+	// IsRestoring keeps clients off the shard's keys until ingest.FinishFill.
+	IsRestoring bool `json:"is_filling,omitempty"`
 	// Confirmation is that of an earlier reply. Without it, nothing changes.
 	Confirmation string `json:"confirmation,omitempty"`
 }
@@ -37,8 +37,8 @@ type ShardRecovery struct {
 	Spans []keyspace.Span `json:"spans"`
 	// Successor is zero while the shard is not replaced. Afterward, the fields from Survivors to Nodes are not set.
 	Successor domain.ShardID `json:"successor,omitempty"`
-	// IsFilling reports that gateways refuse clients in Spans, as of CatalogVersion.
-	IsFilling      bool   `json:"is_filling,omitempty"`
+	// IsRestoring reports that gateways refuse clients in Spans, as of CatalogVersion.
+	IsRestoring    bool   `json:"is_filling,omitempty"`
 	CatalogVersion uint64 `json:"catalog_version,omitempty"`
 	// UnfilledShard, unless zero, is a replaced shard whose unfinished fill covers keys of Successor.
 	UnfilledShard domain.ShardID `json:"unfilled_shard,omitempty"`

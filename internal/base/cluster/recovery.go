@@ -34,9 +34,9 @@ type Recovery struct {
 	Revision domain.Revision `json:"revision"`
 	// LastMoveID is that of the catalog. Spans reflects all moves through it.
 	LastMoveID domain.MoveID `json:"last_move_id"`
-	// IsFilling makes gateways refuse clients in Spans until a backup has been written to them, since
+	// IsRestoring makes gateways refuse clients in Spans until a backup has been written to them, since
 	// controllers would act on the missing objects. It is set together with the routes, and never again.
-	IsFilling bool `json:"is_filling,omitempty"`
+	IsRestoring bool `json:"is_filling,omitempty"`
 	// Confirmation is that of the accepted plan, with which the same command continues an interrupted fill.
 	Confirmation string `json:"confirmation,omitempty"`
 	// FilledRevision is above the revisions of those writes, or zero. Spans may be incomplete below it.
@@ -49,7 +49,7 @@ func AreRecoveriesNewer(a, b []Recovery) bool {
 		return len(a) > len(b)
 	}
 	for index := range a {
-		if b[index].IsFilling && !a[index].IsFilling {
+		if b[index].IsRestoring && !a[index].IsRestoring {
 			return true
 		}
 	}
@@ -81,22 +81,22 @@ func (s *State) GetRecoveryRevision(span keyspace.Span) (revision domain.Revisio
 	return revision
 }
 
-// FindFill returns a recovery with IsFilling that has keys of span, or nil.
+// FindFill returns a recovery with IsRestoring that has keys of span, or nil.
 func (s *State) FindFill(span keyspace.Span) *Recovery {
 	return s.findLastRecovery(func(r *Recovery) bool {
-		return r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps) && !failpoint.IsEnabled("clients-reach-a-filling-shard")
+		return r.IsRestoring && slices.ContainsFunc(r.Spans, span.Overlaps) && !failpoint.IsEnabled("clients-reach-a-filling-shard")
 	})
 }
 
-// FindShardFill returns a recovery with IsFilling that has keys of shard, or nil.
+// FindShardFill returns a recovery with IsRestoring that has keys of shard, or nil.
 func (s *State) FindShardFill(shard domain.ShardID) *Recovery {
 	return s.findLastRecovery(func(r *Recovery) bool {
-		return r.IsFilling && len(keyspace.IntersectSpans(r.Spans, s.ListShardSpans(shard))) > 0
+		return r.IsRestoring && len(keyspace.IntersectSpans(r.Spans, s.ListShardSpans(shard))) > 0
 	})
 }
 
-// IsFillingKey reports whether key belongs to a recovery with IsFilling.
-func (s *State) IsFillingKey(key string) bool {
+// IsRestoringKey reports whether key belongs to a recovery with IsRestoring.
+func (s *State) IsRestoringKey(key string) bool {
 	return len(s.Recoveries) > 0 && s.FindFill(keyspace.NewKeySpan(key)) != nil
 }
 

@@ -19,9 +19,9 @@ func TestSpanIndexMatchesLinearSearch(t *testing.T) {
 				span.End = keys.Draw(t, "end")
 			}
 			entries = append(entries, index.Insert(span, value))
-			if victim := rapid.IntRange(0, 3*len(entries)).Draw(t, "victim"); victim < len(entries) {
-				index.Remove(entries[victim])
-				entries = slices.Delete(entries, victim, victim+1)
+			if removedIndex := rapid.IntRange(0, 3*len(entries)).Draw(t, "removedIndex"); removedIndex < len(entries) {
+				index.Remove(entries[removedIndex])
+				entries = slices.Delete(entries, removedIndex, removedIndex+1)
 			}
 			key := keys.Draw(t, "key")
 			var expected []int

@@ -136,8 +136,8 @@ type Report struct {
 	CPUPercent int64
 	// WatchLag is how far the gateway's slowest watch trails.
 	WatchLag time.Duration
-	// LacksMarks reports that the node does not yet count as a witness. It is false before format version 5.
-	LacksMarks bool
+	// LacksLSNs reports that the node does not yet count as a witness. It is false before format version 5.
+	LacksLSNs bool
 	// RemovedShardDirectories names kept replicas of removed shards. It is empty before format version 5.
 	RemovedShardDirectories []string
 }
@@ -163,7 +163,7 @@ func (m *Report) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.UsableBytes)
-		c.CodeBool(&m.LacksMarks)
+		c.CodeBool(&m.LacksLSNs)
 		codec.CodeList(c, &m.RemovedShardDirectories, func(name *string, c *codec.Codec) { c.CodeString(name) })
 	}
 }

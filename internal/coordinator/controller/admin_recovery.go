@@ -43,7 +43,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 	}
 	command := catalogstate.RecoverShard{
 		Shard: shard.ID, Source: source.ID, SourceTerm: source.LastTerm, SourceIndex: source.LastIndex, Nodes: plan.Nodes,
-		IsFilling: request.IsFilling, Confirmation: request.Confirmation,
+		IsRestoring: request.IsRestoring, Confirmation: request.Confirmation,
 	}
 	command.HasSpans, command.Spans = true, plan.Spans
 	result, err := c.Catalog.Execute(task, command)
@@ -60,7 +60,7 @@ func (c *adminController) describeReplacement(shard domain.ShardID) admin.ShardR
 	done := state.FindReplacement(shard)
 	reply := admin.ShardRecovery{
 		Spans: done.Spans, Successor: done.Successor, SourceNode: done.Source.GetNode(),
-		IsFilling: done.IsFilling, Confirmation: done.Confirmation, CatalogVersion: state.Version,
+		IsRestoring: done.IsRestoring, Confirmation: done.Confirmation, CatalogVersion: state.Version,
 	}
 	if fill := state.FindShardFill(done.Successor); fill != nil {
 		reply.UnfilledShard = fill.Shard
@@ -134,7 +134,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	}
 	plan.SourceNode, plan.EmptySpans = source.Log.ID.GetNode(), keyspace.SubtractSpans(plan.Spans, source.Spans)
 	plan.MovedSpans = keyspace.SubtractSpans(source.Spans, plan.Spans)
-	plan.Confirmation = admin.ComputeConfirmation(state.ClusterID, shard.ID, request.IsFilling, plan.Spans, survivorIDs, source.Log)
+	plan.Confirmation = admin.ComputeConfirmation(state.ClusterID, shard.ID, request.IsRestoring, plan.Spans, survivorIDs, source.Log)
 	sourceHost := placement.Node{ID: plan.SourceNode}
 	if node := state.FindNode(plan.SourceNode); node != nil {
 		sourceHost.Zone = node.Zone
@@ -148,7 +148,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 			hosts[index].Penalty = backoff.Penalty{}
 		}
 	}
-	if !request.IsEmpty || request.IsFilling {
+	if !request.IsEmpty || request.IsRestoring {
 		hosts = c.omitSmallHosts(state, shard, hosts, survivorIDs)
 	}
 	var err error

@@ -75,14 +75,14 @@ func TestNodesInACrashLoopNeverReceiveAMajority(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
-			c, victims := startClusterInZones(t, 12, test.zones...), []domain.NodeID{firstStorageID, firstStorageID + 1}
+			c, targetNodes := startClusterInZones(t, 12, test.zones...), []domain.NodeID{firstStorageID, firstStorageID + 1}
 			c.putKey(podKey, 10)
-			c.stopUntilRepaired(victims...)
+			c.stopUntilRepaired(targetNodes...)
 			for cycle := range 4 {
-				c.runCrashCycle(test.uptime, 0, victims...)
-				require.Less(t, countMaxReplicas(c.getState(), victims...), 2, "cycle %d", cycle)
+				c.runCrashCycle(test.uptime, 0, targetNodes...)
+				require.Less(t, countMaxReplicas(c.getState(), targetNodes...), 2, "cycle %d", cycle)
 				if cycle == 3 {
-					require.Zero(t, countMaxReplicas(c.getState(), victims...))
+					require.Zero(t, countMaxReplicas(c.getState(), targetNodes...))
 				}
 				c.RunFor(test.downtime)
 				c.restartCatalogLeader()

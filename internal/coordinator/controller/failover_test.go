@@ -17,10 +17,10 @@ import (
 // measureSilentFailover drops all messages of the only shard's leader while a client repeats
 // request, and returns the longest request.
 func (c *testCluster) measureSilentFailover(request func(*eventloop.Task) wire.Status) (longest time.Duration) {
-	victim := c.GetStatus().Shards[0].Leader
+	targetNode := c.GetStatus().Shards[0].Leader
 	faultTime := c.GetTime() + c.DrawDuration(100*time.Millisecond, 200*time.Millisecond)
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
-		return c.GetTime() < faultTime || (from != victim && to != victim)
+		return c.GetTime() < faultTime || (from != targetNode && to != targetNode)
 	}
 	c.runTask(func(task *eventloop.Task) {
 		for c.GetTime() < faultTime+time.Second {

@@ -62,12 +62,12 @@ func TestRollingRestartsAreNotPenalized(t *testing.T) {
 func TestNodeThatLosesOneLeadershipToAFaultLosesTheOthersWithoutDelay(t *testing.T) {
 	c := startCluster(t, 4, 3)
 	c.RunFor(10 * time.Second)
-	var victim domain.NodeID
+	var targetNode domain.NodeID
 	var lateShard domain.ShardID
 	isLeader := map[domain.NodeID]bool{}
 	for _, shard := range c.GetStatus().Shards {
 		if isLeader[shard.Leader] {
-			victim, lateShard = shard.Leader, shard.ID
+			targetNode, lateShard = shard.Leader, shard.ID
 		}
 		isLeader[shard.Leader] = true
 	}
@@ -75,13 +75,13 @@ func TestNodeThatLosesOneLeadershipToAFaultLosesTheOthersWithoutDelay(t *testing
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		switch message := message.(type) {
 		case *wire.TransferRequest:
-			if to == victim {
+			if to == targetNode {
 				isTransferred[message.Shard] = true
 			}
 		case *wire.AppliedRequest: // No follower of lateShard counts as current before the first transfer.
 			return message.Shard != lateShard || len(isTransferred) > 0
 		}
-		return from != victim || !strings.HasPrefix(fmt.Sprintf("%T", message), "*sequencer.")
+		return from != targetNode || !strings.HasPrefix(fmt.Sprintf("%T", message), "*sequencer.")
 	}
 	require.True(t, c.RunUntil(waitTimeout, func() bool { return len(isTransferred) > 0 }))
 	require.False(t, isTransferred[lateShard])

@@ -24,21 +24,21 @@ func TestWipedCoordinatorDoesNotConfirmAnOldDisk(t *testing.T) {
 	const staleCoordinator, wipedCoordinator, intactCoordinator = 2, 3, 4
 	c := startCluster(t, 1, 5)
 	replicas := c.GetStatus().Shards[0].Replicas
-	intact, victim, stale := replicas[0], replicas[1], replicas[2]
+	intact, targetNode, stale := replicas[0], replicas[1], replicas[2]
 	c.stopNode(staleCoordinator)
 	c.stopNode(stale)
-	oldDisk := c.copyDiskDuringRestart(victim)
+	oldDisk := c.copyDiskDuringRestart(targetNode)
 	c.putKey(podKey, 10)
-	for _, id := range []domain.NodeID{intact, victim, wipedCoordinator, intactCoordinator} {
+	for _, id := range []domain.NodeID{intact, targetNode, wipedCoordinator, intactCoordinator} {
 		c.stopNode(id)
 	}
 
-	c.disks[victim], c.disks[wipedCoordinator] = oldDisk, nil
-	for _, id := range []domain.NodeID{victim, stale, staleCoordinator, wipedCoordinator} {
+	c.disks[targetNode], c.disks[wipedCoordinator] = oldDisk, nil
+	for _, id := range []domain.NodeID{targetNode, stale, staleCoordinator, wipedCoordinator} {
 		c.startNode(id)
 	}
 	c.RunFor(time.Minute)
-	require.Zero(t, c.nodes[victim].Host.GetDisk())
+	require.Zero(t, c.nodes[targetNode].Host.GetDisk())
 	c.startNode(intactCoordinator)
 	c.startNode(intact)
 	c.waitUntilHealthy()
@@ -47,16 +47,16 @@ func TestWipedCoordinatorDoesNotConfirmAnOldDisk(t *testing.T) {
 
 func TestRolledBackMajorityIsReportedAndKeepsItsFiles(t *testing.T) {
 	c := startCluster(t, 1, 3)
-	victims, oldDisks := []domain.NodeID{firstStorageID, firstStorageID + 1}, map[domain.NodeID]vfs.FS{}
-	for _, id := range victims {
+	targetNodes, oldDisks := []domain.NodeID{firstStorageID, firstStorageID + 1}, map[domain.NodeID]vfs.FS{}
+	for _, id := range targetNodes {
 		oldDisks[id] = c.copyDiskDuringRestart(id)
 		c.waitUntilHealthy()
 	}
 	c.putKey(podKey, 10)
-	for _, id := range victims {
+	for _, id := range targetNodes {
 		c.stopNode(id)
 	}
-	for _, id := range victims {
+	for _, id := range targetNodes {
 		c.disks[id] = oldDisks[id]
 		c.startNode(id)
 	}
@@ -64,7 +64,7 @@ func TestRolledBackMajorityIsReportedAndKeepsItsFiles(t *testing.T) {
 
 	status := c.GetStatus()
 	require.Contains(t, fmt.Sprint(status.Problems), "shard 1 has no leader, because nodes [5 6] have lost the disks")
-	for _, id := range victims {
+	for _, id := range targetNodes {
 		require.Contains(t, fmt.Sprint(status.Nodes[id-1].Alarms), "witnessed")
 		_, err := c.disks[id].Stat(c.options.Directory + "/quarantine-1")
 		require.NoError(t, err)

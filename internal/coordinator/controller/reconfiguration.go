@@ -78,7 +78,7 @@ func (c *replicaController) waitForMerges(task *eventloop.Task, state *cluster.S
 	witnesses := state.ListWitnessCoordinators()
 	needsMerge := func(node domain.NodeID) bool {
 		contact := c.Catalog.GetContact(node)
-		return contact.Report.LacksMarks || contact.CatalogVersion < state.Version
+		return contact.Report.LacksLSNs || contact.CatalogVersion < state.Version
 	}
 	for deadline := c.Loop.GetTime() + mergeGracePeriod; ; task.Sleep(monitor.RetryInterval) {
 		isAnyMerging := slices.ContainsFunc(witnesses, func(node domain.NodeID) bool { return c.Nodes.IsLive(node) && needsMerge(node) })

@@ -46,12 +46,12 @@ func checkRepairAndDrainWaitForSpace(t *testing.T, startTestCluster func() *test
 		c := startTestCluster()
 		c.storePods()
 		shards := c.GetStatus().Shards
-		victim, spares := shards[0].Replicas[0], shards[1].Replicas
+		targetNode, spares := shards[0].Replicas[0], shards[1].Replicas
 		c.setFreeSpace(almostNearFullPercent, spares...)
 		if c.RunFor(5 * time.Second); isDrain {
-			c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: victim})
+			c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: targetNode})
 		} else {
-			c.stopNode(victim)
+			c.stopNode(targetNode)
 		}
 		c.RunFor(2 * deadNodeTimeout)
 		require.Equal(t, shards[0].Replicas, c.GetStatus().Shards[0].Replicas)

@@ -61,7 +61,7 @@ func TestStatusNamesTheWitnessesThatTheCatalogAwaits(t *testing.T) {
 	require.Contains(t, fmt.Sprint(c.GetStatus().Problems), fmt.Sprint("witnesses ", absent))
 }
 
-func TestPredecessorStaysUntilItsSuccessorHasTheMarks(t *testing.T) {
+func TestPredecessorStaysUntilItsSuccessorHasTheLSNs(t *testing.T) {
 	c, spare, followers := startClusterWithSpareCoordinator(t)
 	c.stopNode(followers[0])
 	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
@@ -74,5 +74,5 @@ func TestPredecessorStaysUntilItsSuccessorHasTheMarks(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	c.Filter = nil
 	c.waitUntil("the drained coordinator has left", func() bool { return !c.hasCatalogReplica(followers[1]) })
-	c.waitUntil("the successor has the marks", func() bool { return !c.nodes[spare].Host.IsSuspect() })
+	c.waitUntil("the successor has the LSNs", func() bool { return !c.nodes[spare].Host.IsSuspect() })
 }

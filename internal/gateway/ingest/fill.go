@@ -24,7 +24,7 @@ func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
 		return err
 	}
 	recovery := state.FindReplacement(request.Shard)
-	if recovery == nil || !recovery.IsFilling {
+	if recovery == nil || !recovery.IsRestoring {
 		return fmt.Errorf("shard %d has no unfinished recovery from a backup; another command may have finished it", request.Shard)
 	}
 	for _, object := range request.KeyValues {
@@ -113,7 +113,7 @@ func (s Server) sealFill(task *eventloop.Task, shard domain.ShardID) error {
 	}
 	for _, owner := range state.Shards {
 		// A late call must not seal the fill of a later recovery of the same keys.
-		if !recovery.IsFilling || len(keyspace.IntersectSpans(state.ListShardSpans(owner.ID), recovery.Spans)) == 0 {
+		if !recovery.IsRestoring || len(keyspace.IntersectSpans(state.ListShardSpans(owner.ID), recovery.Spans)) == 0 {
 			continue
 		}
 		request := &wire.SealFillRequest{Target: wire.Target{Shard: owner.ID}}

@@ -55,7 +55,7 @@ const (
 	// All later writes get revisions above Revision. Watches can replay
 	// the changes above HistoryFloor; a negative value keeps no history; see ImportWithoutHistory. Zero states that nothing was stored.
 	Finish
-	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsFilling.
+	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsRestoring.
 	Fill
 	// FinishFill performs SealFill, and then opens the keys of that recovery to clients.
 	FinishFill

@@ -168,14 +168,14 @@ func TestWatchExpiresForACompactionThatTheViewLacks(t *testing.T) {
 func TestEndOfAFillExpiresTheWatchesOfItsKeys(t *testing.T) {
 	m := newModel(t, 1, Options{})
 	c := m.openClient()
-	recovery := cluster.Recovery{Spans: []keyspace.Span{getNamespaceSpan(2)}, Revision: 1000, IsFilling: true}
+	recovery := cluster.Recovery{Spans: []keyspace.Span{getNamespaceSpan(2)}, Revision: 1000, IsRestoring: true}
 	m.revision = recovery.Revision
 	m.updateState(func(state *cluster.State) { state.Recoveries = []cluster.Recovery{recovery} })
 	filled, other := c.create(Request{Span: getNamespaceSpan(2)}), c.create(Request{Span: getNamespaceSpan(3)})
 	m.RunFor(settleTime)
 	require.Zero(t, filled.compactRevision)
 	m.revision = 2000
-	recovery.IsFilling, recovery.FilledRevision = false, m.revision
+	recovery.IsRestoring, recovery.FilledRevision = false, m.revision
 	m.updateState(func(state *cluster.State) { state.Recoveries = []cluster.Recovery{recovery} })
 	m.RunFor(settleTime)
 	require.Equal(t, recovery.FilledRevision+1, filled.compactRevision)

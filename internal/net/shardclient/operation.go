@@ -35,7 +35,7 @@ type operation struct {
 	write       *wire.WriteRequest
 	finishWrite func(*wire.WriteReply)
 	finishRead  func(*wire.ReadReply)
-	// isFill marks an operation that runs only while its key has cluster.Recovery.IsFilling.
+	// isFill marks an operation that runs only while its key has cluster.Recovery.IsRestoring.
 	isFill bool
 
 	shard   *shardState
@@ -70,7 +70,7 @@ func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 	c.newWrite(write, done).start()
 }
 
-// FillKey is Write for a key of a recovery with IsFilling. StatusNotOwner means that the shard has sealed the fill.
+// FillKey is Write for a key of a recovery with IsRestoring. StatusNotOwner means that the shard has sealed the fill.
 func (c *Client) FillKey(write wire.Write, done func(*wire.WriteReply)) {
 	op := c.newWrite(write, done)
 	op.isFill = true
@@ -138,7 +138,7 @@ func (op *operation) dispatch() {
 	op.callNumber++
 	op.isSent = false
 	// An operation that began before a recovery must not reach the incomplete successor either.
-	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsFillingKey(op.key) || op.isBasedOnReplacedShard() {
+	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsRestoringKey(op.key) || op.isBasedOnReplacedShard() {
 		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
 		return
 	}

@@ -152,7 +152,7 @@ func TestAttemptAfterAMoveSearchesAtTheNewOwner(t *testing.T) {
 func TestWriteInFlightIsNeitherAcknowledgedNorResentDuringAFill(t *testing.T) {
 	w := startWrite(t, wire.StatusOK, wire.StatusOK)
 	w.waitForRequest(0) // The acknowledgement of shard 1 is now on its way.
-	w.routeAllKeys(2, cluster.Recovery{Shard: 1, Successor: 2, Spans: []keyspace.Span{{}}, IsFilling: true})
+	w.routeAllKeys(2, cluster.Recovery{Shard: 1, Successor: 2, Spans: []keyspace.Span{{}}, IsRestoring: true})
 	w.checkResult(wire.StatusUnavailable)
 	require.Len(t, w.requests, 1)
 }

@@ -62,8 +62,8 @@ func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
 	return s.host.witness.GetSequences()
 }
 
-// SetMark makes the node refuse disk exactly if it starts below sequence.
-func (s *OfflineStore) SetMark(disk domain.DiskID, sequence uint64) {
+// SetLSN makes the node refuse disk exactly if it starts below sequence.
+func (s *OfflineStore) SetLSN(disk domain.DiskID, sequence uint64) {
 	s.host.witness.SetSequence(disk, sequence)
 }
 

@@ -44,7 +44,7 @@ func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, r
 		return false
 	}
 	// Otherwise a copy would not fit in the space of id either.
-	if usage := c.store.Space.MeasureUsage(task); !usage.HasFreeBytes(usage.GetFloorBytes(diskspace.FloorSnapshot)) {
+	if usage := c.store.Space.MeasureUsage(task); !usage.HasFreeBytes(usage.GetThresholdBytes(diskspace.ThresholdSnapshot)) {
 		return false
 	}
 	voters, successorCount, holderCount := successor.ListVoters(), 0, 0

@@ -141,7 +141,7 @@ func (s *Store) LoadDatabase(d *Database) error {
 	if err == nil || errors.Is(err, ErrLogRolledBack) {
 		return err
 	}
-	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
+	// The manifest has vouched for the format, and Pebble does not report every damaged file as corrupt.
 	return ClassifyReadError(s.Files.GetStorePath(d.Record.GetDirectoryName()), cmp.Or(d.GetDamage(), err))
 }
 

@@ -18,7 +18,7 @@ const OwnerPrefix = "owner-"
 
 // GetOwnerFileName may run in the background: the disk's ID changes only while no database is in use.
 func (s *Store) GetOwnerFileName(record ReplicaRecord) string {
-	return fmt.Sprintf("%s%x-%x", OwnerPrefix, uint64(s.mark.Disk), uint64(record.ID))
+	return fmt.Sprintf("%s%x-%x", OwnerPrefix, uint64(s.lsn.Disk), uint64(record.ID))
 }
 
 // checkOwnerFile accepts a database that has none.

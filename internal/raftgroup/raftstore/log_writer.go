@@ -24,8 +24,8 @@ type logWriter struct {
 	loop      *eventloop.Loop
 	directory string
 	log       *wal.Log
-	// mark is the disk's own. The writer raises its Sequence.
-	mark         *witness.DurableLSN
+	// lsn is the disk's own. The writer raises its Sequence.
+	lsn          *witness.DurableLSN
 	CopyDetector copyDetector
 	// BootRecord is that of Options once the disk has passed the first step of its check, and nil before.
 	BootRecord witness.BootRecord
@@ -116,7 +116,7 @@ func (w *logWriter) startWrite() {
 		runCallbacks(callbacks)
 		return
 	}
-	record := DiskRecord{Format: DiskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk, Sequence: w.mark.Sequence}
+	record := DiskRecord{Format: DiskFormatVersion, Node: w.loop.ID, Disk: w.lsn.Disk, Sequence: w.lsn.Sequence}
 	var bootRecord witness.BootRecord
 	if w.shouldAdvance {
 		record.Sequence++
@@ -144,7 +144,7 @@ func (w *logWriter) startWrite() {
 		w.unwrittenBytes -= byteCount
 		w.lastDuration = w.GetWriteAge()
 		w.durations.AddDuration(w.lastDuration)
-		w.IsWriting, w.mark.Sequence = false, record.Sequence
+		w.IsWriting, w.lsn.Sequence = false, record.Sequence
 		runCallbacks(callbacks)
 		w.scheduleWrite()
 	})
@@ -176,7 +176,7 @@ func (w *logWriter) ResumeWrites() {
 }
 
 // GetDurableLSN returns the position through which the disk is durable.
-func (w *logWriter) GetDurableLSN() witness.DurableLSN { return *w.mark }
+func (w *logWriter) GetDurableLSN() witness.DurableLSN { return *w.lsn }
 
 // GetUnwrittenBytes returns the size of the entries that have been added and are not yet durable.
 func (w *logWriter) GetUnwrittenBytes() int { return w.unwrittenBytes }
@@ -205,7 +205,7 @@ func (w *logWriter) InitializeDisk() error {
 	if w.log.GetValue(DiskKey) != nil {
 		return nil
 	}
-	w.AddValue(DiskKey, codec.Append(nil, &DiskRecord{Format: DiskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk}))
+	w.AddValue(DiskKey, codec.Append(nil, &DiskRecord{Format: DiskFormatVersion, Node: w.loop.ID, Disk: w.lsn.Disk}))
 	return w.WritePending()
 }
 

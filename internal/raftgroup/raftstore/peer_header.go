@@ -12,7 +12,7 @@ type PeerHeader struct {
 	From  domain.ReplicaID
 	To    domain.ReplicaID
 	Term  uint64
-	Mark  witness.DurableLSN
+	LSN   witness.DurableLSN
 }
 
 // Code implements codec.Coder.
@@ -21,10 +21,10 @@ func (m *PeerHeader) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.From)
 	codec.CodeInt(c, &m.To)
 	codec.CodeInt(c, &m.Term)
-	m.Mark.Code(c)
+	m.LSN.Code(c)
 }
 
 // NewPeerHeader returns the header of a message from the local replica sender to the replica to.
 func (s *Store) NewPeerHeader(sender ReplicaRecord, to domain.ReplicaID, term uint64) PeerHeader {
-	return PeerHeader{Shard: sender.Shard, From: sender.ID, To: to, Term: term, Mark: s.GetDurableLSN()}
+	return PeerHeader{Shard: sender.Shard, From: sender.ID, To: to, Term: term, LSN: s.GetDurableLSN()}
 }

@@ -32,7 +32,7 @@ type spaceMonitor struct {
 	UnmeasuredBytes int64
 }
 
-// StartMeasurement runs in each tick. One second of writes can cross several floors of a small disk, so
+// StartMeasurement runs in each tick. One second of writes can cross several thresholds of a small disk, so
 // only a disk that is not low on space is measured less often.
 func (m *spaceMonitor) StartMeasurement() {
 	if m.IsMeasuring || (m.hasBallast && !m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < measurementInterval) {

@@ -64,12 +64,12 @@ type Store struct {
 }
 
 // NewStore returns a store whose log is closed. It does no I/O.
-func NewStore(loop *eventloop.Loop, options Options, mark *witness.DurableLSN, failures failureHandler) *Store {
+func NewStore(loop *eventloop.Loop, options Options, lsn *witness.DurableLSN, failures failureHandler) *Store {
 	s := &Store{
 		Files: Files{options.FS, options.Directory, loop.Logger}, Alarms: alarmList{loop: loop},
 		options: options, failures: failures, buffers: cmp.Or(options.WriteBuffers, engine.NewPool(64<<20)),
 	}
-	s.logWriter = logWriter{loop: loop, directory: options.Directory, mark: mark, scheduleWrite: loop.NewTrigger(s.startWrite)}
+	s.logWriter = logWriter{loop: loop, directory: options.Directory, lsn: lsn, scheduleWrite: loop.NewTrigger(s.startWrite)}
 	s.Space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: s.buffers}
 	return s
 }

@@ -27,8 +27,8 @@ type Record struct {
 	ID string
 	// Replicas may lack votes or acknowledged entries. Each has a Guard.
 	Replicas []domain.ReplicaID
-	// LacksMarks and IsNewWitness encode a witness.State; see witnessStates.
-	LacksMarks, IsNewWitness bool
+	// LacksLSNs and IsNewWitness encode a witness.State; see witnessStates.
+	LacksLSNs, IsNewWitness bool
 	// MayLackReplicas is true until a suspect disk has all replicas that the catalog assigned before its start.
 	MayLackReplicas bool
 }
@@ -38,7 +38,7 @@ func (m *Record) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version4, true)
 	c.CodeString(&m.ID)
 	codec.CodeList(c, &m.Replicas, (*domain.ReplicaID).Code)
-	c.CodeBool(&m.LacksMarks)
+	c.CodeBool(&m.LacksLSNs)
 	c.CodeBool(&m.IsNewWitness)
 	c.CodeBool(&m.MayLackReplicas)
 }
@@ -50,7 +50,7 @@ var witnessStates = map[witness.State][2]bool{
 
 func (m *Record) getWitnessState() witness.State {
 	for state, flags := range witnessStates {
-		if flags == [2]bool{m.LacksMarks, m.IsNewWitness} {
+		if flags == [2]bool{m.LacksLSNs, m.IsNewWitness} {
 			return state
 		}
 	}
@@ -84,7 +84,7 @@ func NewState(store *raftstore.Store, service *witness.Service) *State {
 
 // suspectDisk makes all replicas suspect.
 func (s *State) suspectDisk(id string, replicas []raftstore.ReplicaRecord) {
-	s.Record = Record{ID: id, LacksMarks: true, MayLackReplicas: true}
+	s.Record = Record{ID: id, LacksLSNs: true, MayLackReplicas: true}
 	if failpoint.IsEnabled("copy-votes-at-once") {
 		replicas = nil
 	}
@@ -189,7 +189,7 @@ func (s *State) OpenDisk(record raftstore.DiskRecord, bootRecord witness.BootRec
 	if id != "" {
 		s.suspectDisk(id, s.store.ListReplicas())
 	} else if s.store.GetLog().GetValue(recordKey) == nil && len(s.store.ListReplicas()) == 0 {
-		s.LacksMarks = true // The disk may have been wiped.
+		s.LacksLSNs = true // The disk may have been wiped.
 	}
 	s.createGuards()
 	disk := witness.Disk{
@@ -208,7 +208,7 @@ func (s *State) OpenDisk(record raftstore.DiskRecord, bootRecord witness.BootRec
 // StoreRecord adds the Record to the next log write.
 func (s *State) StoreRecord() {
 	flags := witnessStates[s.witness.GetState()]
-	s.LacksMarks, s.IsNewWitness = flags[0], flags[1]
+	s.LacksLSNs, s.IsNewWitness = flags[0], flags[1]
 	s.store.AddValue(recordKey, codec.Append(nil, &s.Record))
 	s.store.CopyDetector.Identity = s.store.CopyDetector.CurrentIdentity // It replaces an identity in the form of v0.3.0.
 	if value := s.store.CopyDetector.EncodeRecord(""); value != nil {

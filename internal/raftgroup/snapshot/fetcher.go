@@ -81,7 +81,7 @@ func (f *Fetcher) newChunkClient(record raftstore.ReplicaRecord, source domain.R
 func (c *chunkClient) callSource(task *eventloop.Task) *ChunkReply {
 	for range chunkRetryCount {
 		request, callTime := c.request, task.Loop.GetTime()
-		request.Mark = c.store.GetDurableLSN()
+		request.LSN = c.store.GetDurableLSN()
 		message, _ := task.Call(request.To.GetNode(), &request, c.timeout)
 		c.timeout = computeChunkTimeout(task.Loop.GetTime() - callTime)
 		if reply, ok := message.(*ChunkReply); ok && reply.IsRefused {

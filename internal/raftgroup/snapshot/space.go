@@ -38,10 +38,10 @@ type spaceShortage struct {
 	insufficientBytes int64
 }
 
-// GetSnapshotFloor returns what a snapshot of byteCount bytes must leave free. A small one may go further than a
+// GetSnapshotThreshold returns what a snapshot of byteCount bytes must leave free. A small one may go further than a
 // large one, since a nearly full group may need the replica for its majority.
-func GetSnapshotFloor(usage diskspace.Usage, byteCount int64) int64 {
-	return min(usage.GetFloorBytes(diskspace.FloorSnapshot), usage.GetFloorBytes(diskspace.FloorCompaction)+byteCount)
+func GetSnapshotThreshold(usage diskspace.Usage, byteCount int64) int64 {
+	return min(usage.GetThresholdBytes(diskspace.ThresholdSnapshot), usage.GetThresholdBytes(diskspace.ThresholdCompaction)+byteCount)
 }
 
 // reserveSpace returns nil if a snapshot of byteCount bytes does not fit. The caller passes any other result to releaseSpace.
@@ -50,7 +50,7 @@ func (s *snapshotSpace) reserveSpace(task *eventloop.Task, shard domain.ShardID,
 		byteCount = max(byteCount, shortage.insufficientBytes)
 	}
 	usage, reservation := s.store.Space.MeasureUsage(task), s.store.Space.GetAccount().NewReservation(false)
-	if !reservation.TryReserve(usage, byteCount, GetSnapshotFloor(usage, byteCount)) {
+	if !reservation.TryReserve(usage, byteCount, GetSnapshotThreshold(usage, byteCount)) {
 		s.reportShortage(shard, byteCount, usage)
 		return nil
 	}
@@ -67,7 +67,7 @@ func (s *snapshotSpace) releaseSpace(reservation *diskspace.Reservation) {
 // canContinue reports whether a snapshot that has written byteCount bytes may write another chunk. Its size may have
 // been unknown or underestimated, and clients and other programs reserve nothing.
 func (s *snapshotSpace) canContinue(shard domain.ShardID, byteCount int64, usage diskspace.Usage) bool {
-	if usage.HasFreeBytes(GetSnapshotFloor(usage, byteCount)/4*3 + s.store.Space.GetBufferedBytes()) {
+	if usage.HasFreeBytes(GetSnapshotThreshold(usage, byteCount)/4*3 + s.store.Space.GetBufferedBytes()) {
 		return true
 	}
 	usage.FreeBytes += byteCount
@@ -83,7 +83,7 @@ func (s *snapshotSpace) reportShortage(shard domain.ShardID, byteCount int64, us
 	shortage := s.shortages[shard]
 	shortage.attemptTime = max(shortage.attemptTime, s.loop.GetTime())
 	s.shortages[shard] = shortage
-	requiredBytes := byteCount + GetSnapshotFloor(usage, byteCount)
+	requiredBytes := byteCount + GetSnapshotThreshold(usage, byteCount)
 	if !s.store.Alarms.IsActive(shard, cluster.AlarmNoSpace) {
 		s.loop.Logger.Warn("a snapshot waits for disk space", "shard", shard, "required_bytes", requiredBytes, "free_bytes", usage.FreeBytes)
 	}

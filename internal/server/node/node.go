@@ -195,7 +195,7 @@ func (n *Node) createReport() catalog.Report {
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.UsableBytes = n.Host.GetDiskUsage().GetSpareBytes(), n.Host.GetDiskUsage().GetUsableBytes()
-		report.Latencies, report.LacksMarks = n.meter.GetSample(), n.Host.GetWitness().NeedsMerge()
+		report.Latencies, report.LacksLSNs = n.meter.GetSample(), n.Host.GetWitness().NeedsMerge()
 		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
 		report.RemovedShardDirectories = n.Host.ListRemovedShardDirectories()
 	}

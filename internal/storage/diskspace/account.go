@@ -59,15 +59,15 @@ func (a *Account) NewReservation(isUrgent bool) *Reservation {
 	return &Reservation{account: a, isUrgent: isUrgent}
 }
 
-// TryReserve adds byteCount bytes, if floorBytes of usage remain free after all competing reservations.
-func (r *Reservation) TryReserve(usage Usage, byteCount, floorBytes int64) bool {
+// TryReserve adds byteCount bytes, if thresholdBytes of usage remain free after all competing reservations.
+func (r *Reservation) TryReserve(usage Usage, byteCount, thresholdBytes int64) bool {
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
 	competingBytes := r.account.reservedBytes
 	if r.isUrgent {
 		competingBytes = r.account.urgentBytes
 	}
-	if !usage.HasFreeBytes(competingBytes + byteCount + floorBytes) {
+	if !usage.HasFreeBytes(competingBytes + byteCount + thresholdBytes) {
 		return false
 	}
 	r.addBytes(byteCount)

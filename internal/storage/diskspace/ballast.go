@@ -16,12 +16,12 @@ const (
 	maxBallastBytes = 32 << 20
 )
 
-// CreateBallast creates the ballast file if it fits above FloorAppend. It reports whether nothing remains to do.
+// CreateBallast creates the ballast file if it fits above ThresholdAppend. It reports whether nothing remains to do.
 func (a *Account) CreateBallast() (isDone bool, err error) {
 	usage, reservation := a.MeasureUsage(), a.NewReservation(true)
 	defer reservation.Release()
 	byteCount := min(maxBallastBytes, usage.TotalBytes/10)
-	if byteCount == 0 || !reservation.TryReserve(usage, byteCount, usage.GetFloorBytes(FloorAppend)) {
+	if byteCount == 0 || !reservation.TryReserve(usage, byteCount, usage.GetThresholdBytes(ThresholdAppend)) {
 		return byteCount == 0, nil
 	}
 	file, err := a.fs.OpenReadWrite(a.fs.PathJoin(a.directory, ballastName), vfs.WriteCategoryUnspecified)

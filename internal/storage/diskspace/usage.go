@@ -8,33 +8,35 @@ const (
 	maxLowSpaceBytes = 8 << 30
 )
 
-// Floor is an amount of free space, in 48ths of the disk's reserve.
-type Floor int64
+// FreeSpaceThreshold is an amount of free space, in 48ths of the disk's reserve.
+type FreeSpaceThreshold int64
 
-// The floors, by falling size. Work that returns space, or that a majority needs, may go lowest.
+// The thresholds, by falling size. Work that returns space, or that a majority needs, may go lowest.
 const (
-	// FloorGrowth is the whole reserve. A disk below it is near full.
-	FloorGrowth Floor = 48
-	// FloorSnapshot must remain after a large snapshot.
-	FloorSnapshot Floor = 24
-	// FloorLeadership is where a node transfers its leaderships.
-	FloorLeadership Floor = 16
-	// FloorAppend is where a replica stops receiving the entries that its group can commit without it.
-	FloorAppend Floor = 12
-	// FloorCompaction is left to the log and to flushes.
-	FloorCompaction Floor = 2
+	// ThresholdGrowth is the whole reserve. A disk below it is near full.
+	ThresholdGrowth FreeSpaceThreshold = 48
+	// ThresholdSnapshot must remain after a large snapshot.
+	ThresholdSnapshot FreeSpaceThreshold = 24
+	// ThresholdLeadership is where a node transfers its leaderships.
+	ThresholdLeadership FreeSpaceThreshold = 16
+	// ThresholdAppend is where a replica stops receiving the entries that its group can commit without it.
+	ThresholdAppend FreeSpaceThreshold = 12
+	// ThresholdCompaction is left to the log and to flushes.
+	ThresholdCompaction FreeSpaceThreshold = 2
 )
 
 // Usage is one measurement of a disk. The zero value is that of a file system without a capacity, on which everything fits.
 type Usage struct{ TotalBytes, FreeBytes int64 }
 
-// GetFloorBytes returns the size of floor. The reserve is a fifth of the capacity, or 2 GiB if that is less.
-func (u Usage) GetFloorBytes(floor Floor) int64 {
-	return min(u.TotalBytes/5, maxReserveBytes) * int64(floor) / int64(FloorGrowth)
+// GetThresholdBytes returns the size of threshold. The reserve is a fifth of the capacity, or 2 GiB if that is less.
+func (u Usage) GetThresholdBytes(threshold FreeSpaceThreshold) int64 {
+	return min(u.TotalBytes/5, maxReserveBytes) * int64(threshold) / int64(ThresholdGrowth)
 }
 
-// IsBelow reports whether less than floor is free.
-func (u Usage) IsBelow(floor Floor) bool { return u.FreeBytes < u.GetFloorBytes(floor) }
+// IsBelow reports whether less than threshold is free.
+func (u Usage) IsBelow(threshold FreeSpaceThreshold) bool {
+	return u.FreeBytes < u.GetThresholdBytes(threshold)
+}
 
 // HasFreeBytes reports whether byteCount bytes fit.
 func (u Usage) HasFreeBytes(byteCount int64) bool {
@@ -42,12 +44,12 @@ func (u Usage) HasFreeBytes(byteCount int64) bool {
 }
 
 // IsNearFull reports whether a part of the reserve is in use. Deletes, compactions and a limited rate of updates run in the reserve.
-func (u Usage) IsNearFull() bool { return u.IsBelow(FloorGrowth) }
+func (u Usage) IsNearFull() bool { return u.IsBelow(ThresholdGrowth) }
 
-// IsNearFloorAppend reports whether the space above FloorAppend may be that of a released ballast and of entries in flight.
-func (u Usage) IsNearFloorAppend() bool {
+// IsNearThresholdAppend reports whether the space above ThresholdAppend may be that of a released ballast and of entries in flight.
+func (u Usage) IsNearThresholdAppend() bool {
 	const maxMarginBytes = 128 << 20
-	return !u.HasFreeBytes(u.GetFloorBytes(FloorAppend) + min(u.TotalBytes/10, maxMarginBytes))
+	return !u.HasFreeBytes(u.GetThresholdBytes(ThresholdAppend) + min(u.TotalBytes/10, maxMarginBytes))
 }
 
 // GetLowSpaceBytes returns 30% of the capacity, or 8 GiB if that is less.
@@ -60,4 +62,6 @@ func (u Usage) IsLowOnSpace() bool { return u.FreeBytes < u.GetLowSpaceBytes() }
 func (u Usage) GetSpareBytes() int64 { return max(u.FreeBytes-u.GetLowSpaceBytes(), 0) }
 
 // GetUsableBytes returns what the disk can take before it is near full.
-func (u Usage) GetUsableBytes() int64 { return max(u.FreeBytes-u.GetFloorBytes(FloorGrowth), 0) }
+func (u Usage) GetUsableBytes() int64 {
+	return max(u.FreeBytes-u.GetThresholdBytes(ThresholdGrowth), 0)
+}

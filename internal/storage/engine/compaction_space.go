@@ -80,11 +80,11 @@ func (s *compactionSpace) beginCompaction(info pebble.CompactionInfo) {
 		}
 	}
 	job, usage := compactionJob{reservation: s.pool.account.NewReservation(false), maxOutputBytes: tableBytes}, s.pool.account.GetLastUsage()
-	floorBytes, isErasure := usage.GetLowSpaceBytes(), s.tracker.mustRewriteValues(info.Output.Level)
+	thresholdBytes, isErasure := usage.GetLowSpaceBytes(), s.tracker.mustRewriteValues(info.Output.Level)
 	if isErasure {
-		floorBytes = usage.GetFloorBytes(diskspace.FloorGrowth)
+		thresholdBytes = usage.GetThresholdBytes(diskspace.ThresholdGrowth)
 	}
-	if job.mayRewriteValues = job.reservation.TryReserve(usage, tableBytes+valueBytes, floorBytes); job.mayRewriteValues {
+	if job.mayRewriteValues = job.reservation.TryReserve(usage, tableBytes+valueBytes, thresholdBytes); job.mayRewriteValues {
 		job.maxOutputBytes += valueBytes
 	} else if isErasure {
 		s.tracker.recordLackOfSpace()
@@ -158,7 +158,7 @@ func (s *compactionSpace) Create(name string, category vfs.DiskWriteCategory) (v
 		return s.FS.Create(name, category)
 	}
 	usage, reservation := s.pool.account.MeasureUsage(), s.pool.account.NewReservation(true)
-	if !reservation.TryReserve(usage, s.getMaxFileBytes(category), usage.GetFloorBytes(diskspace.FloorCompaction)+s.pool.GetTotalSize()) {
+	if !reservation.TryReserve(usage, s.getMaxFileBytes(category), usage.GetThresholdBytes(diskspace.ThresholdCompaction)+s.pool.GetTotalSize()) {
 		s.scheduler.suspendCompactions()
 		return nil, ErrNoSpace
 	}

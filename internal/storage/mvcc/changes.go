@@ -152,11 +152,11 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	isKey := span == keyspace.NewKeySpan(span.Start)
 	compactRevision := max(stored.getCompaction().findRevision(span.Overlaps), request.CompactRevision)
 	compacted := &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: max(compactRevision, after+2)}
-	if after < stored.rootMark.Floor {
+	if after < stored.rootWatermark.Floor {
 		return compacted, nil
 	}
 	// Changes are discarded in order, so a key with a version at or below after has all later ones.
-	if after < stored.rootMark.Highest && !failpoint.IsEnabled("watch-skips-discarded-events") && (!isKey || !versions.seekVersion(span.Start, after)) {
+	if after < stored.rootWatermark.Highest && !failpoint.IsEnabled("watch-skips-discarded-events") && (!isKey || !versions.seekVersion(span.Start, after)) {
 		if discarded, err := v.findDiscardedInSpan(&stored, s.layout, span); err != nil || after < discarded {
 			return compacted, err
 		}

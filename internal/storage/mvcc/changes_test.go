@@ -68,13 +68,13 @@ func TestWatchOfAnAbsentKeyExpiresForItsNamespace(t *testing.T) {
 	knownissue.ExpectFailure(t, violation, "absent key expired")
 }
 
-func TestWatchOfAnEmptyNamespaceExpiresForAFoldedMark(t *testing.T) {
+func TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark(t *testing.T) {
 	s := openTestStore(t, 0)
 	s.writeValue("/r/pods/other/key", 20, []byte("value"))
 	s.writeValue("/r/pods/other/key", 30, nil)
 	s.discardAll(100, 100, time.Second)
 	require.False(t, s.isExpired("/r/pods/empty/", 10))
-	s.discardAll(100, 100, markLifetime+time.Second)
+	s.discardAll(100, 100, watermarkLifetime+time.Second)
 	var violation error
 	if s.isExpired("/r/pods/empty/", 10) {
 		violation = errors.New("the watch of an empty namespace expired")

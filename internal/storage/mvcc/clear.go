@@ -2,7 +2,7 @@ package mvcc
 
 import "github.com/rovana-cloud/kshard/internal/base/keyspace"
 
-// Clear removes the versions, changes, deadlines and marks of span, so that the span can be
+// Clear removes the versions, changes, deadlines and watermarks of span, so that the span can be
 // imported again. Its cost does not depend on the number of keys: the log entries of the span
 // become void at once, and Discard deletes them later. It must be the only change of its Writer.
 func (w *Writer) Clear(span keyspace.Span) error {
@@ -13,7 +13,7 @@ func (w *Writer) Clear(span keyspace.Span) error {
 }
 
 func (w *Writer) clearSpan(span keyspace.Span) error {
-	if err := w.marks.clearMarks(span); err != nil {
+	if err := w.watermarks.clearWatermarks(span); err != nil {
 		return err
 	}
 	keys := newSpanRange(tableVersions, span)

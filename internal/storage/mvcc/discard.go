@@ -19,8 +19,8 @@ func (w *Writer) Discard(compactRevision domain.Revision, limit int, elapsed tim
 		return false, err
 	}
 	w.updateState().raiseCompaction(compactRevision)
-	if w.marks.tracksUntypedKeys {
-		w.store.state.rootMark.startUntypedBounds()
+	if w.watermarks.tracksUntypedKeys {
+		w.store.state.rootWatermark.startUntypedBounds()
 	}
 	areIndexesComplete, err := w.store.indexes.DiscardEntries(w.store.state.compactRevision, max(limit, 1))
 	if err == nil {
@@ -61,7 +61,7 @@ func (w *Writer) collectGarbage(limit int, elapsed time.Duration) (isComplete bo
 	if isComplete, err := w.trimBlocks(limit); !isComplete || err != nil {
 		return false, err
 	}
-	return true, w.marks.foldMarks(limit, elapsed)
+	return true, w.watermarks.foldWatermarks(limit, elapsed)
 }
 
 // discardChanges deletes the oldest changes below the compaction revision, in revision order and
@@ -72,7 +72,7 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 	if err != nil {
 		return 0, err
 	}
-	appendedBefore, markBound := current.discardedThrough[logAppended], current.rootMark.Highest
+	appendedBefore, markBound := current.discardedThrough[logAppended], current.rootWatermark.Highest
 	highest := make(map[string]domain.Revision, min(limit, defaultBlockKeyCount))
 	for lastRevision := domain.Revision(0); ; count++ {
 		entry, err := reader.readEntry()
@@ -99,17 +99,17 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 			continue
 		}
 		w.discardVersions(key, entry)
-		current.rootMark.Highest = max(current.rootMark.Highest, entry.revision)
+		current.rootWatermark.Highest = max(current.rootWatermark.Highest, entry.revision)
 		if scope.Type != "" {
 			highest[getNarrowestPrefix(scope)] = entry.revision
 		} else {
-			current.rootMark.raiseUntypedBounds(w.store.layout, keyspace.NewKeySpan(key), &Mark{Highest: entry.revision})
+			current.rootWatermark.raiseUntypedBounds(w.store.layout, keyspace.NewKeySpan(key), &DiscardWatermark{Highest: entry.revision})
 		}
 	}
 	if err := w.discardSegments(appendedBefore, current.discardedThrough[logAppended]); err != nil {
 		return 0, err
 	}
-	return count, w.marks.raiseMarks(highest, markBound, elapsed)
+	return count, w.watermarks.raiseWatermarks(highest, markBound, elapsed)
 }
 
 func (w *Writer) discardVersions(key string, entry *logEntry) {

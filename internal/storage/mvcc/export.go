@@ -13,9 +13,9 @@ import (
 type Chunk struct {
 	// Versions are in any order across keys, and ascending per key.
 	Versions []domain.StoredVersion
-	// Span is the exported span, which Marks describe.
+	// Span is the exported span, which Watermarks describe.
 	Span            keyspace.Span
-	Marks           []Mark
+	Watermarks      []DiscardWatermark
 	CompactRevision domain.Revision
 	// IsCompactionScoped limits the effect of CompactRevision to Span, so that the other keys of the
 	// importing store keep their history.
@@ -27,7 +27,7 @@ func (m *Chunk) Code(c *codec.Codec) {
 	codeFormatVersion(c)
 	codec.CodeList(c, &m.Versions, (*domain.StoredVersion).Code)
 	c.CodeSpan(&m.Span)
-	codec.CodeList(c, &m.Marks, (*Mark).Code)
+	codec.CodeList(c, &m.Watermarks, (*DiscardWatermark).Code)
 	codec.CodeInt(c, &m.CompactRevision)
 	if c.RequireVersion(codec.Version3, m.IsCompactionScoped) {
 		c.CodeBool(&m.IsCompactionScoped)
@@ -35,7 +35,7 @@ func (m *Chunk) Code(c *codec.Codec) {
 }
 
 // Export returns the next chunk of the retained versions of span at or below through, and of its
-// marks. A nil cursor starts, and a nil next ends. The cursor is valid on any replica while
+// watermarks. A nil cursor starts, and a nil next ends. The cursor is valid on any replica while
 // discarding is suspended. A chunk may be empty, and may exceed maxBytes by one item.
 //
 // through may rise between calls if the caller exports the changes of GetExportedSpan up to the new
@@ -51,10 +51,10 @@ func (s *Store) Export(span keyspace.Span, cursor []byte, through domain.Revisio
 	switch {
 	case span.IsEmpty():
 	case len(cursor) == 0:
-		chunk.Marks = []Mark{stored.rootMark}
-		next, err = exportMarks(&v, chunk, cmp.Or(s.layout.ParseScope(span.Start).Type, span.Start), maxBytes)
-	case cursor[0] == tableMarks:
-		next, err = exportMarks(&v, chunk, string(cursor[1:]), maxBytes)
+		chunk.Watermarks = []DiscardWatermark{stored.rootWatermark}
+		next, err = exportWatermarks(&v, chunk, cmp.Or(s.layout.ParseScope(span.Start).Type, span.Start), maxBytes)
+	case cursor[0] == tableWatermarks:
+		next, err = exportWatermarks(&v, chunk, string(cursor[1:]), maxBytes)
 	case IsVersionCursor(cursor):
 		next, err = exportVersions(&v, chunk, cursor, through, maxBytes)
 	default:
@@ -81,17 +81,17 @@ func GetExportedSpan(span keyspace.Span, cursor []byte) (exported keyspace.Span,
 	return exported, !exported.IsEmpty()
 }
 
-func exportMarks(v *view, chunk *Chunk, start string, maxBytes int) (next []byte, err error) {
+func exportWatermarks(v *view, chunk *Chunk, start string, maxBytes int) (next []byte, err error) {
 	next = []byte{tableVersions + 1}
 	byteCount := 0
-	err = v.visitMarks(keyspace.Span{Start: start, End: chunk.Span.End}, func(mark *Mark) (bool, error) {
+	err = v.visitWatermarks(keyspace.Span{Start: start, End: chunk.Span.End}, func(watermark *DiscardWatermark) (bool, error) {
 		if byteCount >= max(maxBytes, 1) {
-			next = append([]byte{tableMarks}, mark.Prefix...)
+			next = append([]byte{tableWatermarks}, watermark.Prefix...)
 			return false, nil
 		}
-		byteCount += itemOverhead + len(mark.Prefix)
-		if keyspace.NewPrefixSpan(mark.Prefix).Overlaps(chunk.Span) {
-			chunk.Marks = append(chunk.Marks, Mark{Prefix: mark.Prefix, Highest: mark.Highest, Floor: mark.Floor})
+		byteCount += itemOverhead + len(watermark.Prefix)
+		if keyspace.NewPrefixSpan(watermark.Prefix).Overlaps(chunk.Span) {
+			chunk.Watermarks = append(chunk.Watermarks, DiscardWatermark{Prefix: watermark.Prefix, Highest: watermark.Highest, Floor: watermark.Floor})
 		}
 		return true, nil
 	})

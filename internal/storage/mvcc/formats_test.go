@@ -19,7 +19,7 @@ import (
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
 		"state": wiretest.NewZero[state],
-		"Mark":  wiretest.NewZero[Mark],
+		"Mark":  wiretest.NewZero[DiscardWatermark],
 		"Chunk": wiretest.NewZero[Chunk],
 	}, "state.isStored")
 }

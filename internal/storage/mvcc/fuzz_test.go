@@ -41,7 +41,7 @@ func FuzzComparer(f *testing.F) {
 // FuzzDecoders requires that each decoder terminates, and that what it accepts survives a round trip.
 func FuzzDecoders(f *testing.F) {
 	version := newPut("/r/pods/a/k", 7, []byte("value"), domain.KeyValue{})
-	f.Add(codec.Append(nil, &Chunk{Versions: []domain.StoredVersion{version}, Marks: []Mark{{Prefix: "/r/pods/", Highest: 3}}}))
+	f.Add(codec.Append(nil, &Chunk{Versions: []domain.StoredVersion{version}, Watermarks: []DiscardWatermark{{Prefix: "/r/pods/", Highest: 3}}}))
 	f.Add(codec.Append(nil, &state{clears: []clearedSpan{{generation: 1}}}))
 	f.Add(appendSuffix(nil, &version.KeyValue))
 	f.Add(appendLogEntry(nil, 0, &version.KeyValue, &version.KeyValue))

@@ -32,9 +32,9 @@ func (w *Writer) importChunk(chunk *Chunk) error {
 	if chunk.IsCompactionScoped {
 		current.raiseSpanCompaction(chunk.Span, chunk.CompactRevision)
 	} else {
-		current.raiseCompaction(max(chunk.CompactRevision, findRevisionAboveMarks(chunk.Marks)))
+		current.raiseCompaction(max(chunk.CompactRevision, findRevisionAboveWatermarks(chunk.Watermarks)))
 	}
-	if err := w.marks.importMarks(chunk.Span, chunk.Marks); err != nil {
+	if err := w.watermarks.importWatermarks(chunk.Span, chunk.Watermarks); err != nil {
 		return err
 	}
 	if err := w.splitBlocks(); err != nil {

@@ -16,7 +16,7 @@ const (
 	tableState byte = iota + 2
 	tableBlocks
 	tableCountPages
-	tableMarks
+	tableWatermarks
 	tableDeadlines
 	tableSegments
 	tableAppendedIndex

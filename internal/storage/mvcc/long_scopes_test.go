@@ -37,7 +37,7 @@ func TestLongNamespacesEndASegmentAlikeAfterARestart(t *testing.T) {
 	require.Equal(t, running.dumpRecords(keyRange{}), restarted.dumpRecords(keyRange{}))
 }
 
-func TestCachedMarksOfLongTypesAreBounded(t *testing.T) {
+func TestCachedWatermarksOfLongTypesAreBounded(t *testing.T) {
 	const typeCount, typeBytes, stepCount = 4000, 4000, 100
 	s := newTestStore(t, 0, nil)
 	defer s.closeDatabase()
@@ -45,6 +45,6 @@ func TestCachedMarksOfLongTypesAreBounded(t *testing.T) {
 		s.writeValue(fmt.Sprintf("/r/%0*d/a", typeBytes, revision), revision+1, []byte("value"))
 	}
 	for !s.discardStep(typeCount+1, stepCount, 0) {
-		require.LessOrEqual(t, len(s.raisedMarks), maxRaisedMarkBytes/typeBytes+stepCount)
+		require.LessOrEqual(t, len(s.raisedWatermarks), maxRaisedWatermarkBytes/typeBytes+stepCount)
 	}
 }

@@ -26,8 +26,8 @@ type modelShard struct {
 	compactRevision domain.Revision
 	// scopedChunks are the imported chunks that have IsCompactionScoped.
 	scopedChunks []*Chunk
-	// hasCoarseMarks reports that a move or a fold may cause needless expiry.
-	hasCoarseMarks bool
+	// hasCoarseWatermarks reports that a move or a fold may cause needless expiry.
+	hasCoarseWatermarks bool
 }
 
 func (m *modelShard) getVersion(key string, revision domain.Revision) (result domain.KeyValue) {
@@ -70,7 +70,7 @@ func (m *modelShard) clearSpan(span keyspace.Span) {
 		replica.runWriter(func(w *Writer) error { return w.Clear(span) })
 	}
 	maps.DeleteFunc(m.history, func(key string, _ []domain.StoredVersion) bool { return span.ContainsKey(key) })
-	m.hasCoarseMarks = true
+	m.hasCoarseWatermarks = true
 }
 
 func (m *modelShard) importChunk(chunk *Chunk) { m.importWithRecent(chunk, maxRevision) }
@@ -259,8 +259,8 @@ func (m *model) discardHistory(t *rapid.T) {
 	shard := m.drawShard(t)
 	shard.compactRevision = drawRevision(t, shard.compactRevision, m.revision)
 	if m.elapsed += time.Second; rapid.IntRange(0, 3).Draw(t, "skipDay") == 0 {
-		m.elapsed += markLifetime
-		m.shards[0].hasCoarseMarks, m.shards[1].hasCoarseMarks = true, true
+		m.elapsed += watermarkLifetime
+		m.shards[0].hasCoarseWatermarks, m.shards[1].hasCoarseWatermarks = true, true
 	}
 	limit, stepCount := rapid.IntRange(1, 20).Draw(t, "limit"), rapid.IntRange(1, 30).Draw(t, "stepCount")
 	tracksUntypedKeys := rapid.Bool().Draw(t, "tracksUntypedKeys")
@@ -332,7 +332,7 @@ func (m *model) checkChanges(t *rapid.T, shard *modelShard, store *testStore) {
 		require.NoError(t, err)
 		if reply.Status == wire.StatusCompacted {
 			require.Greater(t, reply.CompactRevision, request.After+1)
-			if prefix := getNarrowestPrefix(testLayout.FindSpanScope(request.Span)); !shard.hasCoarseMarks {
+			if prefix := getNarrowestPrefix(testLayout.FindSpanScope(request.Span)); !shard.hasCoarseWatermarks {
 				require.NotEmpty(t, shard.listEvents(keyspace.NewPrefixSpan(prefix), request.After, compactRevision-1), "needless expiry")
 			}
 			return

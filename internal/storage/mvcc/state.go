@@ -17,8 +17,8 @@ type state struct {
 	compactRevision domain.Revision
 	// spanCompactions are all above compactRevision. Readers share the slice, so a change copies it.
 	spanCompactions []spanCompaction
-	// rootMark is the discard mark of the whole key space.
-	rootMark Mark
+	// rootWatermark is the discard watermark of the whole key space.
+	rootWatermark DiscardWatermark
 	// indexedThrough is the last revision of the last sealed segment.
 	indexedThrough domain.Revision
 	lastImported   domain.Revision
@@ -27,7 +27,7 @@ type state struct {
 	// generation counts the clears. Each log record carries the value at its creation.
 	generation int64
 	clears     []clearedSpan
-	// foldCursor is the prefix of the next mark to examine for folding.
+	// foldCursor is the prefix of the next watermark to examine for folding.
 	foldCursor string
 }
 
@@ -51,7 +51,7 @@ func codeFormatVersion(c *codec.Codec) {
 func (s *state) Code(c *codec.Codec) {
 	codeFormatVersion(c)
 	codec.CodeInt(c, &s.compactRevision)
-	s.rootMark.Code(c)
+	s.rootWatermark.Code(c)
 	codec.CodeInt(c, &s.indexedThrough)
 	codec.CodeInt(c, &s.lastImported)
 	for index := range s.discardedThrough {

@@ -16,10 +16,10 @@
 // # Discarding
 //
 // A compaction at revision C takes effect for readers at once. Bounded steps then traverse the log below C. Each change
-// deletes the version that it replaced, so an event at C and its previous value remain. Each step raises the marks: the
-// highest discarded revision of the namespace, the type and the store. A watch that resumes from R expires if the mark
-// of the narrowest scope around its span is above R, or if a stored change in the span is above R and below C. The mark
-// of a namespace that has been empty for 24 hours is merged into its type's floor, which replaces every missing mark.
+// deletes the version that it replaced, so an event at C and its previous value remain. Each step raises the watermarks: the
+// highest discarded revision of the namespace, the type and the store. A watch that resumes from R expires if the watermark
+// of the narrowest scope around its span is above R, or if a stored change in the span is above R and below C. The watermark
+// of a namespace that has been empty for 24 hours is merged into its type's floor, which replaces every missing watermark.
 //
 // Clearing a span does not rewrite the logs. It raises the generation and records the span, which invalidates the
 // span's older changes.
@@ -53,7 +53,7 @@ var ErrCompacted = errors.New("revision has been compacted")
 
 // Options configures a Store.
 type Options struct {
-	// Layout defines the scopes of the change log's index and of the discard marks. It must not
+	// Layout defines the scopes of the change log's index and of the discard watermarks. It must not
 	// change during the life of a database.
 	Layout keyspace.Layout
 	// Cache may be nil, which disables caching. See Store.TakeCacheStep and Store.ReleaseCache.
@@ -89,9 +89,9 @@ type Store struct {
 	blocks  blockDirectory
 	segment segment
 	scratch writerScratch
-	// raisedMarks holds the marks that raiseMarks has read and written. Any other change of a mark removes it.
-	raisedMarks map[string]*Mark
-	// maxRaisedPrefixBytes is at or above the length of each key of raisedMarks.
+	// raisedWatermarks holds the watermarks that raiseWatermarks has read and written. Any other change of a watermark removes it.
+	raisedWatermarks map[string]*DiscardWatermark
+	// maxRaisedPrefixBytes is at or above the length of each key of raisedWatermarks.
 	maxRaisedPrefixBytes int
 	// nextSegmentEnd is at or below the last revision of every stored segment.
 	nextSegmentEnd domain.Revision

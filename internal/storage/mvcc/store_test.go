@@ -65,7 +65,7 @@ func TestQuietRangeResumesBelowCompactionRevision(t *testing.T) {
 	require.True(t, s.isExpired("/r/pods/", 49))
 }
 
-func TestMarksOfEmptyNamespacesFold(t *testing.T) {
+func TestWatermarksOfEmptyNamespacesFold(t *testing.T) {
 	s := openTestStore(t, 0)
 	s.writeValue("/r/pods/kept/k", 1, []byte("v"))
 	for index := range domain.Revision(20) {
@@ -74,17 +74,17 @@ func TestMarksOfEmptyNamespacesFold(t *testing.T) {
 		s.writeValue(key, 11+2*index, nil)
 	}
 	s.discardAll(100, 100, time.Second)
-	s.discardAll(100, 100, markLifetime)
-	require.Len(t, s.dumpRecords(newTableRange(tableMarks)), 22)
+	s.discardAll(100, 100, watermarkLifetime)
+	require.Len(t, s.dumpRecords(newTableRange(tableWatermarks)), 22)
 	for range 5 {
-		s.discardAll(100, 5, markLifetime+time.Second)
+		s.discardAll(100, 5, watermarkLifetime+time.Second)
 	}
-	require.Len(t, s.dumpRecords(newTableRange(tableMarks)), 2)
+	require.Len(t, s.dumpRecords(newTableRange(tableWatermarks)), 2)
 	require.True(t, s.isExpired("/r/pods/deleted-19/", 48))
 	require.False(t, s.isExpired("/r/pods/deleted-19/", 49))
 	require.False(t, s.isExpired("/r/pods/kept/", 1))
 
-	// The destination's own, older mark of a namespace must not hide the source's floor.
+	// The destination's own, older watermark of a namespace must not hide the source's floor.
 	destination, span := openTestStore(t, 0), keyspace.Span{Start: "/r/pods/deleted-19/b", End: "/r/pods0"}
 	destination.writeValue("/r/pods/deleted-19/a", 2, []byte("v"))
 	destination.discardAll(3, 100, time.Second)
@@ -97,7 +97,7 @@ func TestMarksOfEmptyNamespacesFold(t *testing.T) {
 
 func TestRootFloorExpiresEveryRange(t *testing.T) {
 	s := openTestStore(t, 0)
-	s.importChunk(&Chunk{Versions: []domain.StoredVersion{newPut("/r/pods/a/k", 5, nil, domain.KeyValue{})}, Marks: []Mark{{Floor: 50}}})
+	s.importChunk(&Chunk{Versions: []domain.StoredVersion{newPut("/r/pods/a/k", 5, nil, domain.KeyValue{})}, Watermarks: []DiscardWatermark{{Floor: 50}}})
 	require.True(t, s.isExpired("/r/nodes/", 49))
 	require.Equal(t, wire.StatusCompacted, s.readChanges(keyspace.NewKeySpan("/r/pods/a/k"), 49, 100).Status)
 	require.False(t, s.isExpired("/r/pods/", 50))

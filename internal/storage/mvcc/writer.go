@@ -33,7 +33,7 @@ type pendingVersion struct {
 // writerScratch holds the buffers that successive Writers reuse.
 type writerScratch struct {
 	key, value []byte
-	mark       Mark
+	watermark  DiscardWatermark
 	// record is the open record of the appended log.
 	record  []byte
 	pending []pendingVersion
@@ -63,10 +63,10 @@ type Writer struct {
 	BoundsSegmentBytes bool
 
 	storeChange
-	changeLog changeLogWriter
-	deadlines deadlineWriter
-	marks     markWriter
-	err       error
+	changeLog  changeLogWriter
+	deadlines  deadlineWriter
+	watermarks watermarkWriter
+	err        error
 
 	// lookup is the result of the last GetLatest, for lookupKey. Append resets hasLookup.
 	lookup    latestVersion
@@ -89,7 +89,7 @@ type Writer struct {
 // still owns the batch and closes it after Commit.
 func (s *Store) NewWriter(batch *engine.Batch) *Writer {
 	w := &Writer{storeChange: storeChange{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}}}
-	w.changeLog, w.marks = changeLogWriter{storeChange: &w.storeChange}, markWriter{storeChange: &w.storeChange}
+	w.changeLog, w.watermarks = changeLogWriter{storeChange: &w.storeChange}, watermarkWriter{storeChange: &w.storeChange}
 	w.deadlines = deadlineWriter{storeChange: &w.storeChange, lowestBucket: math.MaxUint64}
 	s.indexes.BeginBatch(batch, &w.view)
 	if s.isUncommitted {

@@ -80,7 +80,7 @@ func (p *planner) reportDeletionsInFills(committed []cluster.Deletion) {
 		for _, fill := range p.State.Recoveries {
 			spans := keyspace.IntersectSpans(fill.Spans, []keyspace.Span{deletion.Span.Span})
 			continued := p.State.FindDeletion(deletion.ID)
-			if fill.IsFilling && len(spans) > 0 && (continued == nil || !slices.Contains(continued.PendingShards, fill.Successor)) {
+			if fill.IsRestoring && len(spans) > 0 && (continued == nil || !slices.Contains(continued.PendingShards, fill.Successor)) {
 				p.addLoss("MAY BE LOST: the range delete of %v, because `kshard recover shard %d` with --backup also restores the objects that it has deleted in %v",
 					deletion.Span, fill.Shard, spans)
 			}

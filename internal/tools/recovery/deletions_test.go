@@ -52,8 +52,8 @@ func TestStaleDeletionSkipsALaterEmptySuccessor(t *testing.T) {
 		recoveries     []cluster.Recovery
 		expectedShards []domain.ShardID
 	}{
-		"empty after the deletion":  {[]cluster.Recovery{{Shard: 8, Successor: 2, Revision: 200, IsFilling: true}}, []domain.ShardID{1}},
-		"copy of such a successor":  {[]cluster.Recovery{{Shard: 8, Successor: 9, Revision: 200, IsFilling: true}, {Shard: 9, Successor: 2, Source: 7, Revision: 300}}, []domain.ShardID{1}},
+		"empty after the deletion":  {[]cluster.Recovery{{Shard: 8, Successor: 2, Revision: 200, IsRestoring: true}}, []domain.ShardID{1}},
+		"copy of such a successor":  {[]cluster.Recovery{{Shard: 8, Successor: 9, Revision: 200, IsRestoring: true}, {Shard: 9, Successor: 2, Source: 7, Revision: 300}}, []domain.ShardID{1}},
 		"empty before the deletion": {[]cluster.Recovery{{Shard: 8, Successor: 2, Revision: 90}}, []domain.ShardID{1, 2}},
 		"copy of a stale replica":   {[]cluster.Recovery{{Shard: 8, Successor: 2, Source: 7, Revision: 200}}, []domain.ShardID{1, 2}},
 	} {

@@ -43,7 +43,7 @@ type appliedPlan struct {
 	PreviousClusterID, Sequence uint64
 	// Revision is the plan's first one. The recovered cluster may issue revisions that no surviving replica stores.
 	Revision domain.Revision
-	// Rollbacks is that of the plan. For a repeated plan, it replaces the marks that ApplyPlan has deleted.
+	// Rollbacks is that of the plan. For a repeated plan, it replaces the LSNs that ApplyPlan has deleted.
 	Rollbacks map[domain.DiskID]uint64 `json:",omitempty"`
 }
 
@@ -236,10 +236,10 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
 		for accepted := range plan.Rollbacks {
-			store.SetMark(accepted, 0)
+			store.SetLSN(accepted, 0)
 		}
 		for refused, lostSequence := range plan.RefusedRollbacks {
-			store.SetMark(refused, lostSequence) // A new coordinator has no marks.
+			store.SetLSN(refused, lostSequence) // A new coordinator has no LSNs.
 		}
 		store.RemoveReplica(domain.CatalogShard)
 		founders := plan.State.FindShard(domain.CatalogShard).Founders

@@ -33,7 +33,7 @@ func (p *planner) keepUnfinishedIngest(groups []*group) {
 func (p *planner) finishSealedFills(groups []*group) {
 	for index := range p.State.Recoveries {
 		fill := &p.State.Recoveries[index]
-		if !fill.IsFilling {
+		if !fill.IsRestoring {
 			continue
 		}
 		unsealed := fill.Spans
@@ -47,7 +47,7 @@ func (p *planner) finishSealedFills(groups []*group) {
 			p.addAction("The keys in %v stay refused until you run `kshard recover shard %d` with --backup or --empty.", fill.Spans, fill.Shard)
 			continue
 		}
-		fill.IsFilling, fill.FilledRevision = false, p.State.Sequencer.Base
+		fill.IsRestoring, fill.FilledRevision = false, p.State.Sequencer.Base
 		p.addAction("`kshard recover shard %d` has written all its objects, and clients can use them.", fill.Shard)
 	}
 }

@@ -180,7 +180,7 @@ func checkModelPlan(t *testing.T, m moveModel) {
 			continue
 		}
 		isAnnounced := slices.ContainsFunc(plan.Losses, func(loss string) bool { return strings.Contains(loss, span.String()) })
-		require.True(t, m.hasStaleShard && (isAnnounced || plan.State.IsFillingKey(span.Start)), "shard %d lacks writes of %v in %+v", source, span, &m)
+		require.True(t, m.hasStaleShard && (isAnnounced || plan.State.IsRestoringKey(span.Start)), "shard %d lacks writes of %v in %+v", source, span, &m)
 	}
 }
 

@@ -127,7 +127,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 		}
 	}
 	if len(unowned) > 0 && !p.State.IsIngesting {
-		p.State.FindOrigin(p.State.LastShardID).IsFilling = true
+		p.State.FindOrigin(p.State.LastShardID).IsRestoring = true
 		p.addKeyLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
 			unowned, p.State.LastShardID-1)
 	}

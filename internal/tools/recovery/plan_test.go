@@ -72,8 +72,8 @@ func TestKeysWithoutAReplicaAreReportedAsLost(t *testing.T) {
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	require.Equal(t, upperSpans, plan.State.FindShard(plan.State.Routing.FindRoute("z").Shard).InitialSpans)
-	require.True(t, plan.State.IsFillingKey("z"))
-	require.False(t, plan.State.IsFillingKey("a"))
+	require.True(t, plan.State.IsRestoringKey("z"))
+	require.False(t, plan.State.IsRestoringKey("a"))
 	require.Contains(t, strings.Join(plan.Losses, "\n"), `LOST: all keys in [["m", "")]`)
 	require.Equal(t, []cluster.PlacementRule{{Prefix: "a", Shards: []domain.ShardID{3}}}, plan.State.Rules)
 }
@@ -122,11 +122,11 @@ func TestFinishedFillStaysFinished(t *testing.T) {
 	for _, staleIndex := range []int{0, 1} {
 		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
 		for index := range reports {
-			reports[index].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsFilling: index == staleIndex}}
+			reports[index].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsRestoring: index == staleIndex}}
 		}
 		plan, err := BuildPlan(reports, options)
 		require.NoError(t, err)
-		require.False(t, plan.State.IsFillingKey("a"))
+		require.False(t, plan.State.IsRestoringKey("a"))
 	}
 }
 
@@ -134,10 +134,10 @@ func TestFinishedFillStaysFinished(t *testing.T) {
 func TestOnlyASealedFillIsFinished(t *testing.T) {
 	for expectedText, sealedSpans := range map[string][]keyspace.Span{"has written all its objects": allSpans, "stay refused until you run `kshard recover shard 5`": lowerSpans} {
 		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, SealedSpans: sealedSpans})
-		reports[1].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsFilling: true}}
+		reports[1].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsRestoring: true}}
 		plan, err := BuildPlan(reports, options)
 		require.NoError(t, err)
-		require.Equal(t, slices.Equal(sealedSpans, lowerSpans), plan.State.IsFillingKey("a"))
+		require.Equal(t, slices.Equal(sealedSpans, lowerSpans), plan.State.IsRestoringKey("a"))
 		require.Contains(t, strings.Join(plan.Actions, "\n"), expectedText)
 	}
 }
@@ -247,7 +247,7 @@ func TestSuccessorHasAMajorityWithoutRefusedDisks(t *testing.T) {
 	}
 }
 
-// Nodes 2 and 4 have acknowledged entry 6, and only the lost coordinators have the mark of node 4.
+// Nodes 2 and 4 have acknowledged entry 6, and only the lost coordinators have the LSN of node 4.
 func TestUnwitnessedRollbackCannotOutvoteTheLongestLog(t *testing.T) {
 	reports, options := buildRollbackInput(5)
 	reports[0].WitnessedSequences, reports[1].Replicas[0].Log.LastIndex = nil, 6

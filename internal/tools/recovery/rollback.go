@@ -51,7 +51,7 @@ func (p *planner) listFounderHosts(replicaCount int) ([]placement.Node, error) {
 }
 
 // findRequiredLog returns the longest log of the voters, unless each shorter one is known to be current. Its disk may
-// have lost entries of which only the lost coordinators had a mark.
+// have lost entries of which only the lost coordinators had an LSN.
 func (g *group) findRequiredLog() (longest wire.ReplicaLog, isRequired bool) {
 	longest = slices.MaxFunc(g.listVoters(), func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) }).Log
 	return longest, slices.ContainsFunc(g.replicas, func(r Replica) bool { return !r.IsCurrent && wire.CompareLogs(r.Log, longest) < 0 })

@@ -35,7 +35,7 @@ func TestBackupFromBeforeARecoveryOmitsTheRecoveredKeys(t *testing.T) {
 func TestPartialBackupOmitsADeletingShardWithAnUnfinishedFill(t *testing.T) {
 	filling := []keyspace.Span{{Start: "m"}}
 	state := cluster.State{
-		Recoveries: []cluster.Recovery{{Successor: 2, Spans: filling, Revision: 80, IsFilling: true}},
+		Recoveries: []cluster.Recovery{{Successor: 2, Spans: filling, Revision: 80, IsRestoring: true}},
 		Deletions:  []cluster.Deletion{{Phase: cluster.DeletionCommitted, Revision: 50, PendingShards: []domain.ShardID{2}}},
 	}
 	manifest := writePartialBackup(t, state, 100, func(request *ingest.Request) (reply ingest.Reply, err error) {

@@ -21,7 +21,7 @@ type RecoverShard struct {
 	HasSpans bool            `json:",omitempty" since:"4"`
 	Spans    []keyspace.Span `json:",omitempty" since:"4"`
 	// The remaining fields are those of cluster.Recovery.
-	IsFilling               bool
+	IsRestoring             bool `json:"IsFilling"`
 	Confirmation            string
 	SourceTerm, SourceIndex uint64
 }
@@ -45,7 +45,7 @@ func (c RecoverShard) apply(t *transaction) error {
 	recovery := cluster.Recovery{
 		Shard: c.Shard, Successor: t.LastShardID + 1, Source: c.Source, Spans: t.ListShardSpans(c.Shard),
 		Revision: t.Sequencer.Ceiling + 1, LastMoveID: t.LastMoveID,
-		IsFilling: c.IsFilling, Confirmation: c.Confirmation, SourceTerm: c.SourceTerm, SourceIndex: c.SourceIndex,
+		IsRestoring: c.IsRestoring, Confirmation: c.Confirmation, SourceTerm: c.SourceTerm, SourceIndex: c.SourceIndex,
 	}
 	for _, replica := range lost.Replicas {
 		recovery.Nodes = append(recovery.Nodes, replica.ID.GetNode())
@@ -84,8 +84,8 @@ type FinishFill struct {
 
 func (c FinishFill) apply(t *transaction) error {
 	t.Recoveries = slices.Clone(t.Recoveries)
-	if recovery := t.FindReplacement(c.Shard); recovery != nil && recovery.IsFilling {
-		recovery.IsFilling, recovery.FilledRevision = false, c.Revision
+	if recovery := t.FindReplacement(c.Shard); recovery != nil && recovery.IsRestoring {
+		recovery.IsRestoring, recovery.FilledRevision = false, c.Revision
 	}
 	return nil
 }

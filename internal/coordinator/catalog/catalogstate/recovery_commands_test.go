@@ -26,7 +26,7 @@ func TestRecoveryRequiresThePlannedSpans(t *testing.T) {
 }
 
 func TestFillExcludesMovesAndIngests(t *testing.T) {
-	state := applyAll(t, newStateWithMovedPods(t), RecoverShard{Shard: 2, Nodes: []domain.NodeID{4}, IsFilling: true})
+	state := applyAll(t, newStateWithMovedPods(t), RecoverShard{Shard: 2, Nodes: []domain.NodeID{4}, IsRestoring: true})
 	for _, command := range []Command{StartMove{Span: podSpan, Source: 4, Destination: 3}, StartMove{Span: eventSpan, Source: 1, Destination: 4}, BeginIngest{ID: 1}} {
 		_, _, err := applyChecked(t, state, command)
 		require.ErrorIs(t, err, ErrConflict, "%#v", command)

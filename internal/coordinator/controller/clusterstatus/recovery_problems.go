@@ -11,7 +11,7 @@ import (
 
 func listFillProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, recovery := range state.Recoveries {
-		if recovery.IsFilling {
+		if recovery.IsRestoring {
 			problems = append(problems, admin.Problem{
 				Description:   fmt.Sprintf("the keys of the lost shard %d are refused until `kshard recover shard %[1]d` has finished, with --backup or --empty", recovery.Shard),
 				AffectedTypes: listAffectedTypes(state, types, recovery.Successor),

@@ -38,7 +38,7 @@ func (r *Reporter) listStallProblems(state *cluster.State, types []admin.Type) (
 	for _, node := range state.Nodes {
 		switch report := r.Catalog.GetContact(node.ID).Report; {
 		case !r.Nodes.IsLive(node.ID):
-		case report.LacksMarks && slices.Contains(state.ListWitnessCoordinators(), node.ID):
+		case report.LacksLSNs && slices.Contains(state.ListWitnessCoordinators(), node.ID):
 			addProblem(nil, "the coordinator on node %d has yet to catch up as a witness; stop no other, and read its log if this lasts", node.ID)
 		case report.IsWithdrawn:
 			addProblem(nil, "the gateway on node %d is cut off from the coordinators or from a shard, and has sent its clients to other gateways; repair its network", node.ID)

@@ -16,28 +16,28 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-func TestAccidents(t *testing.T) {
-	runAccident(t, "wipes at random times", (*accident).wipeAtRandomTimes)
-	runAccident(t, "wipes at each step of the repair", (*accident).wipeAtEachRepairStep)
-	runAccident(t, "wipes of all nodes in turn", (*accident).wipeAllNodesInTurn)
-	runAccident(t, "disk that returns during its repair", (*accident).returnDiskDuringRepair)
-	runAccident(t, "old log or old databases", (*accident).rollBackPartOfDisk)
-	runAccident(t, "old disk that starts before its witnesses", (*accident).startOldDiskFirst)
-	runAccident(t, "old disk that is cut off from its witnesses", (*accident).startOldDiskInPartition)
-	runAccident(t, "foreign disk in a running cluster", (*accident).startForeignDisk)
-	runAccident(t, "foreign disk that starts first", (*accident).startForeignDiskFirst)
-	runAccident(t, "foreign disks in a majority", (*accident).startForeignMajority)
-	runAccident(t, "swapped disks", (*accident).swapDisks)
-	runAccident(t, "slow start with an empty disk first", (*accident).startEmptyDiskFirst)
-	runAccident(t, "slow start in random order with an old disk", (*accident).startInRandomOrder)
-	runAccident(t, "latent damage and an empty disk", (*accident).wipeBesideLatentDamage)
+func TestMishandledDisks(t *testing.T) {
+	runDiskFault(t, "wipes at random times", (*diskFault).wipeAtRandomTimes)
+	runDiskFault(t, "wipes at each step of the repair", (*diskFault).wipeAtEachRepairStep)
+	runDiskFault(t, "wipes of all nodes in turn", (*diskFault).wipeAllNodesInTurn)
+	runDiskFault(t, "disk that returns during its repair", (*diskFault).returnDiskDuringRepair)
+	runDiskFault(t, "old log or old databases", (*diskFault).rollBackPartOfDisk)
+	runDiskFault(t, "old disk that starts before its witnesses", (*diskFault).startOldDiskFirst)
+	runDiskFault(t, "old disk that is cut off from its witnesses", (*diskFault).startOldDiskInPartition)
+	runDiskFault(t, "foreign disk in a running cluster", (*diskFault).startForeignDisk)
+	runDiskFault(t, "foreign disk that starts first", (*diskFault).startForeignDiskFirst)
+	runDiskFault(t, "foreign disks in a majority", (*diskFault).startForeignMajority)
+	runDiskFault(t, "swapped disks", (*diskFault).swapDisks)
+	runDiskFault(t, "slow start with an empty disk first", (*diskFault).startEmptyDiskFirst)
+	runDiskFault(t, "slow start in random order with an old disk", (*diskFault).startInRandomOrder)
+	runDiskFault(t, "latent damage and an empty disk", (*diskFault).wipeBesideLatentDamage)
 }
 
-func (a *accident) wipeAtRandomTimes() {
+func (a *diskFault) wipeAtRandomTimes() {
 	requireNoClientError(a.t, a.runAndRecover(func() {
-		victim, _, _ := a.listMembers()
+		targetNode, _, _ := a.listMembers()
 		for range selectSize(30, 200) {
-			victim.restartWithEmptyDisk()
+			targetNode.restartWithEmptyDisk()
 			time.Sleep(time.Duration(a.random.Int64N(int64(2*time.Second) >> a.random.IntN(4))))
 		}
 	}))
@@ -45,63 +45,63 @@ func (a *accident) wipeAtRandomTimes() {
 
 // wipeAtEachRepairStep lets each repair run longer than the previous one, from the creation of the
 // learner to the removal of the replaced voter.
-func (a *accident) wipeAtEachRepairStep() {
+func (a *diskFault) wipeAtEachRepairStep() {
 	requireNoClientError(a.t, a.runAndRecover(func() {
-		_, victim, _ := a.listMembers()
-		victim.restartWithEmptyDisk()
+		_, targetNode, _ := a.listMembers()
+		targetNode.restartWithEmptyDisk()
 		for delay := 2 * time.Millisecond; delay < 2*time.Second; delay += delay / 3 {
-			victim.waitForLog("created replica", 1)
+			targetNode.waitForLog("created replica", 1)
 			time.Sleep(delay)
-			victim.restartWithEmptyDisk()
+			targetNode.restartWithEmptyDisk()
 		}
 	}))
 }
 
 // wipeAllNodesInTurn trusts the status: it wipes the next node as soon as no problem is reported.
-func (a *accident) wipeAllNodesInTurn() {
+func (a *diskFault) wipeAllNodesInTurn() {
 	requireNoClientError(a.t, a.runAndRecover(func() {
-		for _, victim := range slices.Repeat(a.listNodes(a.role), 2) {
-			victim.restartWithEmptyDisk()
+		for _, targetNode := range slices.Repeat(a.listNodes(a.role), 2) {
+			targetNode.restartWithEmptyDisk()
 			a.waitUntilHealthy()
 		}
 	}))
 }
 
 // returnDiskDuringRepair starts a node without its volume mounted, and then with it.
-func (a *accident) returnDiskDuringRepair() {
+func (a *diskFault) returnDiskDuringRepair() {
 	requireNoClientError(a.t, a.runAndRecover(func() {
 		for delay := 50 * time.Millisecond; delay < 2*time.Second; delay *= 2 {
-			victim, _, _ := a.listMembers()
-			killNodes(victim)
-			ownDisk := victim.copyDisk()
-			victim.wipeDisk()
-			victim.startProcess()
+			targetNode, _, _ := a.listMembers()
+			killNodes(targetNode)
+			ownDisk := targetNode.copyDisk()
+			targetNode.wipeDisk()
+			targetNode.startProcess()
 			time.Sleep(delay)
-			killNodes(victim)
-			victim.replaceDisk(ownDisk)
-			victim.startProcess()
+			killNodes(targetNode)
+			targetNode.replaceDisk(ownDisk)
+			targetNode.startProcess()
 			a.requireMarkers()
 		}
 	}))
 }
 
-// rollBackPartOfDisk combines the log and the databases of two different times. The victim is then
+// rollBackPartOfDisk combines the log and the databases of two different times. The target node is then
 // the only running replica that has acknowledged the writes between them.
-func (a *accident) rollBackPartOfDisk() {
+func (a *diskFault) rollBackPartOfDisk() {
 	a.runAndRecover(func() {
 		for _, isLogOld := range []bool{true, false} {
-			leader, victim, lagging := a.listMembers()
-			databaseDisk := a.prepareRollback(victim, lagging)
+			leader, targetNode, lagging := a.listMembers()
+			databaseDisk := a.prepareRollback(targetNode, lagging)
 			killNodes(leader)
-			victim.stopProcess() // This flushes the databases.
-			logDisk := victim.copyDisk()
+			targetNode.stopProcess() // This flushes the databases.
+			logDisk := targetNode.copyDisk()
 			if isLogOld {
 				databaseDisk, logDisk = logDisk, databaseDisk
 			}
 			require.NoError(a.t, os.RemoveAll(filepath.Join(databaseDisk, "store", "wal")))
 			require.NoError(a.t, os.Rename(filepath.Join(logDisk, "store", "wal"), filepath.Join(databaseDisk, "store", "wal")))
-			victim.replaceDisk(databaseDisk)
-			startSlowly([]*node{lagging, victim})
+			targetNode.replaceDisk(databaseDisk)
+			startSlowly([]*node{lagging, targetNode})
 			leader.startProcess()
 			a.requireMarkers()
 		}
@@ -115,39 +115,39 @@ func (n *node) copyRunningDisk() string {
 	return n.copyDisk()
 }
 
-// prepareRollback returns a copy of victim's disk. The writes after that copy are only on victim and
+// prepareRollback returns a copy of targetNode's disk. The writes after that copy are only on targetNode and
 // on the third replica, since lagging is left stopped.
-func (a *accident) prepareRollback(victim, lagging *node) (oldDisk string) {
+func (a *diskFault) prepareRollback(targetNode, lagging *node) (oldDisk string) {
 	killNodes(lagging)
-	oldDisk = victim.copyRunningDisk()
+	oldDisk = targetNode.copyRunningDisk()
 	a.writeMarkers()
 	time.Sleep(4 * time.Second) // A node reports its last write to its witnesses periodically.
 	return oldDisk
 }
 
 // startOldDiskFirst starts a majority that lacks acknowledged writes, while no other node runs.
-func (a *accident) startOldDiskFirst() {
+func (a *diskFault) startOldDiskFirst() {
 	a.runAndRecover(func() {
-		_, victim, lagging := a.listMembers()
-		oldDisk := a.prepareRollback(victim, lagging)
+		_, targetNode, lagging := a.listMembers()
+		oldDisk := a.prepareRollback(targetNode, lagging)
 		killNodes(excludeNodes(a.nodes, lagging)...)
-		victim.replaceDisk(oldDisk)
-		startNodes(victim, lagging)
+		targetNode.replaceDisk(oldDisk)
+		startNodes(targetNode, lagging)
 		time.Sleep(longGap)
-		startNodes(excludeNodes(a.nodes, victim, lagging)...)
+		startNodes(excludeNodes(a.nodes, targetNode, lagging)...)
 	})
 }
 
 // startOldDiskInPartition starts such a majority while clients can reach it.
-func (a *accident) startOldDiskInPartition() {
+func (a *diskFault) startOldDiskInPartition() {
 	skipUnlessIsolated(a.t)
 	a.runAndRecover(func() {
-		leader, victim, lagging := a.listMembers()
-		oldDisk := a.prepareRollback(victim, lagging)
-		killNodes(leader, victim)
-		victim.replaceDisk(oldDisk)
-		cut := a.network.cutLinks([]*node{victim}, excludeNodes(a.listDiskNodes(), victim, lagging))
-		startNodes(victim, lagging)
+		leader, targetNode, lagging := a.listMembers()
+		oldDisk := a.prepareRollback(targetNode, lagging)
+		killNodes(leader, targetNode)
+		targetNode.replaceDisk(oldDisk)
+		cut := a.network.cutLinks([]*node{targetNode}, excludeNodes(a.listDiskNodes(), targetNode, lagging))
+		startNodes(targetNode, lagging)
 		time.Sleep(longGap)
 		require.True(a.t, cut.restoreLinks(), "the partition dropped a packet")
 		time.Sleep(time.Second)
@@ -156,8 +156,8 @@ func (a *accident) startOldDiskInPartition() {
 }
 
 // restoreIntoNewCluster replaces the cluster by a restored one with the same cluster file. It returns
-// each victim's disk of the old cluster, whose terms and indexes are higher.
-func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []string) {
+// each target node's disk of the old cluster, whose terms and indexes are higher.
+func (a *diskFault) restoreIntoNewCluster(targetNodes ...*node) (foreignDisks []string) {
 	for range 3 {
 		a.restartLeader(domain.CatalogShard)
 		a.restartLeader(1)
@@ -166,8 +166,8 @@ func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []strin
 	backupPath := filepath.Join(a.t.TempDir(), "backup")
 	a.runSubcommand("backup", backupPath)
 	killNodes(a.nodes...)
-	for _, victim := range victims {
-		foreignDisks = append(foreignDisks, victim.copyDisk())
+	for _, targetNode := range targetNodes {
+		foreignDisks = append(foreignDisks, targetNode.copyDisk())
 	}
 	for _, n := range a.nodes {
 		n.wipeDisk()
@@ -184,53 +184,53 @@ func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []strin
 // foreignDiskMessage is a part of the error of a node whose disk is from another cluster.
 const foreignDiskMessage = "another cluster"
 
-func (a *accident) startForeignDisk() {
-	victim := a.listNodes(a.role)[0]
-	foreignDisk := a.restoreIntoNewCluster(victim)[0]
+func (a *diskFault) startForeignDisk() {
+	targetNode := a.listNodes(a.role)[0]
+	foreignDisk := a.restoreIntoNewCluster(targetNode)[0]
 	requireNoClientError(a.t, a.runAndRecover(func() {
-		killNodes(victim)
-		ownDisk := victim.copyDisk()
-		victim.replaceDisk(foreignDisk)
-		victim.startProcess()
-		victim.requireHalt(foreignDiskMessage)
-		victim.replaceDisk(ownDisk)
-		victim.startProcess()
+		killNodes(targetNode)
+		ownDisk := targetNode.copyDisk()
+		targetNode.replaceDisk(foreignDisk)
+		targetNode.startProcess()
+		targetNode.requireHalt(foreignDiskMessage)
+		targetNode.replaceDisk(ownDisk)
+		targetNode.startProcess()
 	}))
-	require.NotContains(a.t, victim.process.ReadLog(a.t), quarantineMessage)
+	require.NotContains(a.t, targetNode.process.ReadLog(a.t), quarantineMessage)
 }
 
 // startForeignDiskFirst makes the foreign node the only peer of one intact node and of the gateways,
 // which have no disk that names their cluster. Only the foreign node may exit.
-func (a *accident) startForeignDiskFirst() {
-	victim := a.listNodes(a.role)[0]
-	foreignDisk := a.restoreIntoNewCluster(victim)[0]
+func (a *diskFault) startForeignDiskFirst() {
+	targetNode := a.listNodes(a.role)[0]
+	foreignDisk := a.restoreIntoNewCluster(targetNode)[0]
 	a.runAndRecover(func() {
 		killNodes(a.nodes...)
-		victim.replaceDisk(foreignDisk)
+		targetNode.replaceDisk(foreignDisk)
 		early := slices.Concat(a.listNodes(a.role)[:2], a.listNodes(gatewayRole))
 		startNodes(early...)
 		time.Sleep(longGap)
 		startNodes(excludeNodes(a.nodes, early...)...)
-		victim.requireHalt(foreignDiskMessage)
-		victim.wipeDisk()
-		victim.startProcess()
+		targetNode.requireHalt(foreignDiskMessage)
+		targetNode.wipeDisk()
+		targetNode.startProcess()
 	})
 }
 
 // startForeignMajority gives foreign disks to two nodes, which can elect a leader among themselves.
 // They may keep running, but no other node may exit or follow them.
-func (a *accident) startForeignMajority() {
-	victims := a.listNodes(a.role)[:2]
-	spareDisks := a.restoreIntoNewCluster(victims...)
+func (a *diskFault) startForeignMajority() {
+	targetNodes := a.listNodes(a.role)[:2]
+	spareDisks := a.restoreIntoNewCluster(targetNodes...)
 	exchangeDisks := func() {
-		for index, victim := range victims {
-			victim.process.Kill()
-			victim.process = nil
-			removedDisk := victim.copyDisk()
-			victim.replaceDisk(spareDisks[index])
+		for index, targetNode := range targetNodes {
+			targetNode.process.Kill()
+			targetNode.process = nil
+			removedDisk := targetNode.copyDisk()
+			targetNode.replaceDisk(spareDisks[index])
 			spareDisks[index] = removedDisk
 		}
-		startNodes(victims...)
+		startNodes(targetNodes...)
 	}
 	a.runAndRecover(func() {
 		exchangeDisks()
@@ -241,7 +241,7 @@ func (a *accident) startForeignMajority() {
 
 // swapDisks exchanges a leader's disk with that of a follower, and then with that of another role.
 // The disks must be intact afterwards, since the first pair is a majority.
-func (a *accident) swapDisks() {
+func (a *diskFault) swapDisks() {
 	swapAndStart := func(first, second *node) {
 		firstDisk, secondDisk := first.copyDisk(), second.copyDisk()
 		first.replaceDisk(secondDisk)
@@ -271,26 +271,26 @@ func startSlowly(nodes []*node) {
 }
 
 // startEmptyDiskFirst starts last the only replica that has the newest writes.
-func (a *accident) startEmptyDiskFirst() {
+func (a *diskFault) startEmptyDiskFirst() {
 	a.runAndRecover(func() {
-		leader, victim, lagging := a.listMembers()
+		leader, targetNode, lagging := a.listMembers()
 		killNodes(lagging)
 		a.writeMarkers()
 		killNodes(excludeNodes(a.listDiskNodes(), lagging)...)
-		victim.wipeDisk()
-		startSlowly([]*node{victim, lagging})
-		startNodes(excludeNodes(a.listDiskNodes(), leader, victim, lagging)...)
+		targetNode.wipeDisk()
+		startSlowly([]*node{targetNode, lagging})
+		startNodes(excludeNodes(a.listDiskNodes(), leader, targetNode, lagging)...)
 		time.Sleep(longGap)
 		leader.startProcess()
 	})
 }
 
-func (a *accident) startInRandomOrder() {
+func (a *diskFault) startInRandomOrder() {
 	a.runAndRecover(func() {
-		victim, _, lagging := a.listMembers()
-		oldDisk, nodes := a.prepareRollback(victim, lagging), a.listDiskNodes()
+		targetNode, _, lagging := a.listMembers()
+		oldDisk, nodes := a.prepareRollback(targetNode, lagging), a.listDiskNodes()
 		killNodes(excludeNodes(nodes, lagging)...)
-		victim.replaceDisk(oldDisk)
+		targetNode.replaceDisk(oldDisk)
 		a.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		startSlowly(nodes)
 	})
@@ -298,7 +298,7 @@ func (a *accident) startInRandomOrder() {
 
 // wipeBesideLatentDamage damages the leader of one group where nothing reads until it sends a
 // snapshot. Every other group has two intact replicas, and that group has one and two intact logs.
-func (a *accident) wipeBesideLatentDamage() {
+func (a *diskFault) wipeBesideLatentDamage() {
 	for _, n := range a.listNodes(a.role) {
 		n.stopProcess() // This flushes the databases.
 		n.startProcess()
@@ -320,7 +320,7 @@ func (a *accident) wipeBesideLatentDamage() {
 }
 
 // invertStoredByte damages a marker's value in shard 1, or the first block of a table of the catalog.
-func (a *accident) invertStoredByte(n *node) {
+func (a *diskFault) invertStoredByte(n *node) {
 	const offset = 16
 	pattern, target := "*.sst", ""
 	if a.role == storageRole {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	accidentShardCount = 3
+	diskFaultShardCount = 3
 	// markerCount is the number of markers in each shard.
 	markerCount = 32
 	// movedPrefix changes its owner with each writeMarkers, which is a write to the catalog.
@@ -30,14 +30,14 @@ const (
 	longGap = 5 * time.Second
 )
 
-// accidentSlots bounds the number of clusters that run at once.
-var accidentSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+// diskFaultSlots bounds the number of clusters that run at once.
+var diskFaultSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
-// accident is a cluster in which an operator mishandles the disks of the nodes with one role. Each of
+// diskFault is a cluster in which an operator mishandles the disks of the nodes with one role. Each of
 // those nodes holds a replica of every group of the role.
 //
 // Markers are keys that the load neither reads nor overwrites, so that a lost write stays visible.
-type accident struct {
+type diskFault struct {
 	*testCluster
 	role   cluster.Role
 	random *rand.Rand
@@ -46,15 +46,15 @@ type accident struct {
 	movedOwner domain.ShardID
 }
 
-// runAccident runs body for storage nodes and for coordinators, in parallel subtests.
-func runAccident(t *testing.T, name string, body func(a *accident)) {
+// runDiskFault runs body for storage nodes and for coordinators, in parallel subtests.
+func runDiskFault(t *testing.T, name string, body func(a *diskFault)) {
 	for _, role := range []cluster.Role{storageRole, coordinatorRole} {
 		t.Run(fmt.Sprint(name, "/", role), func(t *testing.T) {
 			t.Parallel()
-			accidentSlots <- struct{}{}
-			t.Cleanup(func() { <-accidentSlots })
-			options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, settings: map[string]string{"dead_node_timeout": "5s"}}
-			a := &accident{testCluster: startCluster(t, options), role: role, random: newRandom(t, uint64(len(t.Name()))), markers: map[string]string{}}
+			diskFaultSlots <- struct{}{}
+			t.Cleanup(func() { <-diskFaultSlots })
+			options := clusterOptions{shardCount: diskFaultShardCount, storageNodeCount: 3, settings: map[string]string{"dead_node_timeout": "5s"}}
+			a := &diskFault{testCluster: startCluster(t, options), role: role, random: newRandom(t, uint64(len(t.Name()))), markers: map[string]string{}}
 			a.placeMarkers()
 			a.writeMarkers()
 			body(a)
@@ -64,26 +64,26 @@ func runAccident(t *testing.T, name string, body func(a *accident)) {
 
 func getMarkerPrefix(shardIndex int) string { return fmt.Sprint("/markers/", shardIndex, "/") }
 
-func (a *accident) placeMarkers() {
-	for index := range accidentShardCount {
+func (a *diskFault) placeMarkers() {
+	for index := range diskFaultShardCount {
 		a.movePrefix(getMarkerPrefix(index), domain.ShardID(index+1))
 	}
 }
 
 // writeMarkers makes acknowledged writes to every shard and to the catalog.
-func (a *accident) writeMarkers() {
+func (a *diskFault) writeMarkers() {
 	const valueSize = 32 << 10
-	for index := range accidentShardCount * markerCount {
-		key, value := fmt.Sprint(getMarkerPrefix(index%accidentShardCount), index), newValue(valueSize)
+	for index := range diskFaultShardCount * markerCount {
+		key, value := fmt.Sprint(getMarkerPrefix(index%diskFaultShardCount), index), newValue(valueSize)
 		retryRequest(a.t, func(ctx context.Context) (*clientv3.PutResponse, error) { return a.client.Put(ctx, key, value) })
 		a.markers[key] = value
 	}
-	a.movedOwner = a.movedOwner%accidentShardCount + 1
+	a.movedOwner = a.movedOwner%diskFaultShardCount + 1
 	a.movePrefix(movedPrefix, a.movedOwner)
 }
 
 // requireMarkers waits for a healthy cluster, which must hold every write of writeMarkers.
-func (a *accident) requireMarkers() {
+func (a *diskFault) requireMarkers() {
 	a.t.Helper()
 	require.Equal(a.t, a.movedOwner, findOwner(a.waitUntilHealthy(), movedPrefix), "the owner of %q", movedPrefix)
 	for range 10 { // Lists rotate over the replicas.
@@ -96,7 +96,7 @@ func (a *accident) requireMarkers() {
 }
 
 // runAndRecover calls action under load. The cluster must then recover by itself with all its data.
-func (a *accident) runAndRecover(action func()) *workload.Report {
+func (a *diskFault) runAndRecover(action func()) *workload.Report {
 	a.t.Helper()
 	config := a.newLoadConfig()
 	config.ReadRate, config.WriteRate, config.WatchCount, config.CompactInterval = 400, 200, 100, 0
@@ -108,7 +108,7 @@ func (a *accident) runAndRecover(action func()) *workload.Report {
 }
 
 // listMembers returns the nodes of one group of the role.
-func (a *accident) listMembers() (leader, follower, otherFollower *node) {
+func (a *diskFault) listMembers() (leader, follower, otherFollower *node) {
 	shard := domain.CatalogShard
 	if a.role == storageRole {
 		shard = 1
@@ -119,7 +119,9 @@ func (a *accident) listMembers() (leader, follower, otherFollower *node) {
 }
 
 // listDiskNodes returns the coordinators and the storage nodes.
-func (a *accident) listDiskNodes() []*node { return excludeNodes(a.nodes, a.listNodes(gatewayRole)...) }
+func (a *diskFault) listDiskNodes() []*node {
+	return excludeNodes(a.nodes, a.listNodes(gatewayRole)...)
+}
 
 // copyDisk returns the path of a copy of the data directory of a stopped or paused node.
 func (n *node) copyDisk() string {

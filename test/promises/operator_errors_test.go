@@ -28,8 +28,8 @@ var layouts = map[string][]string{
 	"separate":   slices.Concat(slices.Repeat([]string{"coordinator"}, 3), slices.Repeat([]string{"storage"}, 4), slices.Repeat([]string{"gateway"}, 3)),
 }
 
-// accidents apply to every layout. None destroys the disks of more than a minority of any group.
-var accidents = []fault{
+// operatorErrors apply to every layout. None destroys the disks of more than a minority of any group.
+var operatorErrors = []fault{
 	newFault("reads from a lagging follower", linkInjector.readFromLaggingFollower, true),
 	newFault("links of a gateway are cut", linkInjector.cutOffGateway, true),
 	newFault("links of a minority are cut or delayed", linkInjector.degradeLinks, true),
@@ -51,19 +51,19 @@ var accidents = []fault{
 	newFault("gateway paused during updates", restartInjector.pauseGatewayDuringUpdates, true),
 }
 
-// extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT, which keeps the default run short.
-var extendedAccidents = []fault{
+// extendedOperatorErrors run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT, which keeps the default run short.
+var extendedOperatorErrors = []fault{
 	newFault("replication: crashes during a membership change", diskInjector.interruptMembershipChanges, true),
 	newFault("replication: leader killed during a catch-up", restartInjector.killLeaderDuringCatchUp, true),
 	newFault("replication: leader with a high quorum latency", linkInjector.delayQuorumOfLeader, true),
 	newFault("bursts of point reads over delayed links", linkInjector.fillReadWindow, true),
 }
 
-func TestPromisesHoldUnderAccidents(t *testing.T) {
+func TestPromisesHoldUnderOperatorErrors(t *testing.T) {
 	t.Parallel()
-	candidates := accidents
+	candidates := operatorErrors
 	if os.Getenv("KSHARD_PROMISE_DURATION") != "" || os.Getenv("KSHARD_PROMISE_FAULT") != "" {
-		candidates = slices.Concat(accidents, extendedAccidents)
+		candidates = slices.Concat(operatorErrors, extendedOperatorErrors)
 	}
 	settings := parseRunSettings(t, candidates)
 	layout := cmp.Or(os.Getenv("KSHARD_PROMISE_LAYOUT"), "combined")
