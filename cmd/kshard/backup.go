@@ -13,6 +13,9 @@ import (
 
 func init() { addCommand(newBackupCommand) }
 
+// defaultBackupRate, in MiB/s, is about 210,000 objects of 3 KB per second. journal/backup-speed.md has its effect on clients.
+const defaultBackupRate = 256
+
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
@@ -42,9 +45,12 @@ changes of every second. Run it as a service: after a restart it continues where
 	command.Flags().Int64Var((*int64)(&options.Revision), "revision", 0, "save the state at this past revision (a resourceVersion)")
 	command.Flags().Var(&pastTime, "time", "save the state just before this time: RFC 3339, or a duration before now such as 10m")
 	command.Flags().BoolVar(&options.SkipsUnreachableShards, "skip-unreachable", false, "omit the shards that do not answer within 10 s, and name their keys")
+	maxRate := command.Flags().Uint("max-rate", defaultBackupRate, "read the cluster's objects at no more than this many MiB/s; 0 means no limit")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	continuous := addContinuousFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.MaxByteRate = float64(*maxRate) * (1 << 20)
+		continuous.options.MaxBaseByteRate = options.MaxByteRate
 		if err := cmp.Or(continuous.checkFlags(command), checkRevisionFlag(command, options.Revision)); err != nil {
 			return err
 		} else if continuous.isEnabled {

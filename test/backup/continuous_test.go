@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -38,6 +39,20 @@ func (c testCluster) putExpiringValue(t *testing.T, key string, ttl time.Duratio
 	return c.putValue(t, key, "expiring", clientv3.WithLease(lease.ID))
 }
 
+// waitForIndexes waits until c has the index definitions of source.
+func (c testCluster) waitForIndexes(t *testing.T, source testCluster) {
+	t.Helper()
+	listIndexes := func(cluster testCluster) []string {
+		return regexp.MustCompile(`(?m)^[^:]+`).FindAllString(cluster.RequireSubcommand(t, "index", "list"), -1)
+	}
+	harness.WaitUntil(t, "the indexes are equal", func() error {
+		if expected, actual := listIndexes(source), listIndexes(c); !slices.Equal(expected, actual) {
+			return fmt.Errorf("the indexes are %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
 // The bounds of the TTLs follow from measured times, so a slow machine only widens them.
 func TestPastStatesHaveTheirTTLsAndUndoAMistake(t *testing.T) {
 	t.Parallel()
@@ -63,7 +78,7 @@ func TestPastStatesHaveTheirTTLsAndUndoAMistake(t *testing.T) {
 	file, err := backup.OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
-	for page, err := range file.ReadPages() {
+	for page, err := range file.ReadPages(backup.DecodedValues) {
 		require.NoError(t, err)
 		for _, object := range page {
 			singleTTLs[object.Key] = object.Deadline
@@ -92,12 +107,20 @@ func TestGapLeadsToANewBaseThatAStandbyLoads(t *testing.T) {
 	t.Parallel()
 	source, standby, location := startCluster(t, 2, "--min-retention=0"), startCluster(t, 1), filepath.Join(t.TempDir(), "archive")
 	source.putValue(t, secretKey, "deleted in the gap")
+	source.RequireSubcommand(t, "index", "add", "pods", "--label=app")
+	source.RequireSubcommand(t, "index", "remove", "events", "--field=involvedObject.name")
 	writer := source.startSubcommand(t, "backup", location, "--continuous")
 	waitForOutput(t, writer, "saved a base")
 	standby.requireFailure(t, "is no standby", "restore", "--promote")
 	follower := standby.startSubcommand(t, "restore", location, "--follow")
 	waitForOutput(t, follower, "ready for the promotion")
 	require.Contains(t, standby.RequireSubcommand(t, "status"), "the cluster is a standby")
+	standby.waitForIndexes(t, source)
+	source.RequireSubcommand(t, "index", "add", "secrets", "--label=app")
+	standby.waitForIndexes(t, source)
+	source.RequireSubcommand(t, "index", "remove", "pods", "--label=app")
+	source.RequireSubcommand(t, "index", "add", "events", "--field=involvedObject.name")
+	standby.waitForIndexes(t, source)
 
 	writer.Stop(t)
 	lastRevision := parseRevision(t, writer.ReadLog(t))

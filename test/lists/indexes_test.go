@@ -140,7 +140,6 @@ func TestIndexesStayExactThroughMovesCompactionKillsAndRestore(t *testing.T) {
 	f.Stop(t)
 	f.Cluster = harness.StartCluster(t, harness.ClusterOptions{ShardCount: 2})
 	f.client = harness.NewClient(t, f.Endpoints)
-	f.RequireSubcommand(t, "index", "add", "pods", "--label", "group")
 	f.RequireSubcommand(t, "restore", path)
 	f.checkIndexedLists(0)
 

@@ -102,7 +102,7 @@ type rawCodec struct{}
 func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
 
 func (rawCodec) Unmarshal(data []byte, message any) error {
-	*message.(*[]byte) = append([]byte(nil), data...)
+	*message.(*[]byte) = data // gRPC has copied it.
 	return nil
 }
 

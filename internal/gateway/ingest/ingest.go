@@ -179,7 +179,7 @@ func (s Server) storeVersions(task *eventloop.Task, request *Request) error {
 		if err := CheckVersion(state.GetLayout(), &version); err != nil {
 			return err
 		}
-		version.Value = payload.AddChecksum(version.Key, version.Value) // The command may be of an earlier release.
+		version.Value = payload.AddChecksum(version.Key, version.Value)
 		shard := state.Routing.FindRoute(version.Key).Shard
 		batches[shard] = append(batches[shard], domain.StoredVersion{KeyValue: version})
 	}

@@ -11,6 +11,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ const (
 	ReadStored
 	// Finish ends the ingest ID, and is unavailable until every shard with keys has logged that.
 	// All later writes get revisions above Revision. Watches can replay
-	// the changes above HistoryFloor; a negative value keeps no history; see ImportWithoutHistory. Zero states that nothing was stored.
+	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
 	Finish
 	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsRestoring.
 	Fill
@@ -87,8 +88,8 @@ const (
 	FindSplit
 )
 
-// ImportWithoutHistory is the negative HistoryFloor of an import. A restore sends -1, as do the imports of release 0.4 and earlier.
-const ImportWithoutHistory domain.Revision = -2
+// NoHistory is the HistoryFloor that makes all earlier watches expire.
+const NoHistory domain.Revision = -1
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
 func (o Operation) hasClusterID() bool {
@@ -180,4 +181,19 @@ func (m *Reply) Code(c *codec.Codec) {
 		c.CodeBool(&m.HasGap)
 		c.CodeJSON(&m.Standby)
 	}
+}
+
+// GetEncodedSize returns an upper bound of the bytes that version adds to a Request or a Reply.
+func GetEncodedSize(version *domain.KeyValue) int {
+	const maxMetadataBytes = 7 * binary.MaxVarintLen64
+	return len(version.Key) + len(version.Value) + maxMetadataBytes
+}
+
+// NewBuffer returns an empty buffer with the capacity for a message that consists mostly of versions.
+func NewBuffer(versions []domain.KeyValue) []byte {
+	byteCount := 0
+	for index := range versions {
+		byteCount += GetEncodedSize(&versions[index])
+	}
+	return make([]byte, 0, byteCount)
 }

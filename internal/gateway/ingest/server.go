@@ -55,12 +55,11 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, isReader bool, 
 	}
 	var encoded []byte
 	task.RunInBackground(func() {
-		// A program before v0.5.0, whose undo has no fence, cannot decode this version, and stops before it writes.
 		version := codec.MinActiveVersion
 		if request.Operation >= ReadRevision {
 			version = codec.Version6
 		}
-		encoded, err = codec.AppendInVersion(nil, version, &reply)
+		encoded, err = codec.AppendInVersion(NewBuffer(reply.KeyValues), version, &reply)
 	})
 	return encoded, err
 }

@@ -107,7 +107,7 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 // writeState merges base and changes into a backup of point.
 func writeState(ctx context.Context, output io.Writer, base *baseReader, changes *sorter, point Point) error {
 	manifest := base.Manifest
-	manifest.Revision, manifest.Ceiling, manifest.StartTime = point.Revision, point.Ceiling, point.Time
+	manifest.Revision, manifest.Ceiling, manifest.StartTime, manifest.Indexes = point.Revision, point.Ceiling, point.Time, point.Indexes
 	writer, err := backup.NewWriter(output, manifest)
 	if err != nil {
 		return err

@@ -38,11 +38,11 @@ func (a Archive) ListBases(ctx context.Context) (bases []Base, err error) {
 	return bases, err
 }
 
-// WriteBase saves source, which is the state of manifest and that at the end of the published segment sequence.
+// WriteBase saves source, which has stored values, and is the state of manifest and that at the end of the published segment sequence.
 func (a Archive) WriteBase(ctx context.Context, sequence uint64, manifest backup.Manifest, source backup.Pages) error {
 	base := Base{sequence, Mark{manifest.Revision, manifest.StartTime}}
 	return a.Store.WriteObject(ctx, base.String(), ctx.Err, func(output io.Writer) error {
-		return a.Key.Encrypt(output, func(output io.Writer) error { return backup.WriteVerified(output, manifest, source) })
+		return a.Key.Encrypt(output, func(output io.Writer) error { return backup.WritePages(output, manifest, source) })
 	})
 }
 
@@ -75,7 +75,7 @@ func (a Archive) openBase(ctx context.Context, base Base) (*baseReader, error) {
 	r := &baseReader{base: base, object: &errorRecorder{ReadCloser: object}}
 	plaintext, err := a.Key.Decrypt(r.object)
 	if err == nil {
-		r.Reader, err = backup.NewReader(plaintext)
+		r.Reader, err = backup.NewReader(plaintext, backup.StoredValues)
 	}
 	if err == nil && (r.Manifest.Revision != base.Revision || len(r.Manifest.MissingSpans) > 0) {
 		err = newDamageError("the content is a partial backup, or one of revision %d", r.Manifest.Revision)
@@ -125,7 +125,7 @@ func (a Archive) CheckBase(ctx context.Context, base Base) (Point, error) {
 		} else if err != nil {
 			return Point{}, err
 		}
-		point := Point{ArchiveID: segment.ArchiveID, ClusterID: manifest.ClusterID}
+		point := Point{ArchiveID: segment.ArchiveID, ClusterID: manifest.ClusterID, Indexes: manifest.Indexes}
 		point.Sequence, point.Revision, point.Ceiling, point.Time = base.Sequence, base.Revision, manifest.Ceiling, manifest.StartTime
 		if segment.ClusterID == manifest.ClusterID && sequence == base.Sequence && segment.Through == base.Revision {
 			point.digest = segment.Digest

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
@@ -37,6 +38,10 @@ func getModelTime(revision domain.Revision) time.Time {
 	return modelStartTime.Add(time.Duration(revision) * time.Second)
 }
 
+func getModelIndexes(sequence uint64) cluster.IndexSettings {
+	return cluster.IndexSettings{Added: []domain.Index{{Name: fmt.Sprint(sequence)}}}
+}
+
 func newModel(t *testing.T, seed uint64, key *encryption.Key) *model {
 	m := &model{t: t, root: t.TempDir(), random: rand.New(rand.NewPCG(seed, 0))}
 	store, err := objectstore.Open(m.root)
@@ -48,7 +53,7 @@ func newModel(t *testing.T, seed uint64, key *encryption.Key) *model {
 
 func (m *model) publishSegment(segment *Segment) {
 	segment.ArchiveID, segment.ClusterID, segment.Sequence, segment.PreviousDigest = m.last.ArchiveID, m.last.ClusterID, m.last.Sequence+1, m.last.Digest
-	segment.Ceiling = segment.Through + 10
+	segment.Ceiling, segment.Indexes = segment.Through+10, getModelIndexes(segment.Sequence)
 	upload, err := m.PrepareUpload(segment)
 	require.NoError(m.t, err)
 	require.NoError(m.t, upload.Publish(m.t.Context()))
@@ -114,8 +119,10 @@ func (m *model) addSegments(count int) {
 
 func (m *model) addBase() {
 	mark := m.last.GetLastMark()
-	manifest := backup.Manifest{ClusterID: m.last.ClusterID, Revision: mark.Revision, Ceiling: m.last.Ceiling, StartTime: mark.Time}
-	require.NoError(m.t, m.WriteBase(m.t.Context(), m.last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) { yield(m.getState(mark), nil) }))
+	manifest := backup.Manifest{ClusterID: m.last.ClusterID, Revision: mark.Revision, Ceiling: m.last.Ceiling, StartTime: mark.Time, Indexes: m.last.Indexes}
+	objects := m.getState(mark)
+	backup.EncodeValues(objects)
+	require.NoError(m.t, m.WriteBase(m.t.Context(), m.last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) { yield(objects, nil) }))
 	m.bases = append(m.bases, Base{m.last.Sequence, mark})
 }
 
@@ -141,7 +148,7 @@ func (m *model) restoreState(target Target) (domain.Revision, error) {
 	}
 	defer file.Close()
 	var objects []domain.KeyValue
-	for page, err := range file.ReadPages() {
+	for page, err := range file.ReadPages(backup.DecodedValues) {
 		require.NoError(m.t, err)
 		objects = append(objects, page...)
 	}
@@ -152,6 +159,7 @@ func (m *model) restoreState(target Target) (domain.Revision, error) {
 		}
 	}
 	require.Equal(m.t, expected, Mark{file.Manifest.Revision, file.Manifest.StartTime})
+	require.Equal(m.t, getModelIndexes(point.Sequence), file.Manifest.Indexes)
 	require.Equal(m.t, m.getState(expected), objects, "revision %d", point.Revision)
 	return point.Revision, nil
 }

@@ -22,7 +22,9 @@ type Point struct {
 	// ClusterID and digest, which is that of the segment, are zero if they are unknown.
 	ArchiveID, ClusterID uint64
 	cluster.ArchivePosition
-	digest []byte
+	// Indexes are those that the cluster had when the segment was written.
+	Indexes cluster.IndexSettings
+	digest  []byte
 }
 
 func (p Point) String() string {
@@ -30,7 +32,7 @@ func (p Point) String() string {
 }
 
 func (s *Segment) getEndPoint() Point {
-	return Point{s.ArchiveID, s.ClusterID, cluster.ArchivePosition{Sequence: s.Sequence, Revision: s.Through, Ceiling: s.Ceiling, Time: s.GetLastMark().Time}, s.Digest}
+	return Point{s.ArchiveID, s.ClusterID, cluster.ArchivePosition{Sequence: s.Sequence, Revision: s.Through, Ceiling: s.Ceiling, Time: s.GetLastMark().Time}, s.Indexes, s.Digest}
 }
 
 // checkSuccessor returns nil if segment continues the one that ends at p.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
@@ -57,6 +58,8 @@ type Header struct {
 	Marks []Mark `json:"marks"`
 	// Hidden has the revisions at which a range deletion is partly applied.
 	Hidden []Interval `json:"hidden,omitempty"`
+	// Indexes are as in backup.Manifest.
+	Indexes cluster.IndexSettings `json:"indexes,omitzero"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`

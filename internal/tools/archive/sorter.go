@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,9 +62,16 @@ func (s *sorter) addChanges(changes []domain.KeyValue) error {
 	return s.writeRun()
 }
 
+// takeSortedChanges converts the values to the stored form, which a base has.
 func (s *sorter) takeSortedChanges() []domain.KeyValue {
+	const chunkLength = 4096
 	sorted := slices.SortedFunc(maps.Values(s.latest), func(a, b domain.KeyValue) int { return strings.Compare(a.Key, b.Key) })
 	s.latest, s.byteCount = nil, 0
+	var encoders sync.WaitGroup
+	for chunk := range slices.Chunk(sorted, chunkLength) {
+		encoders.Go(func() { backup.EncodeValues(chunk) })
+	}
+	encoders.Wait()
 	return sorted
 }
 

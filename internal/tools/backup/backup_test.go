@@ -16,6 +16,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 var isWritingTestdata = flag.Bool("write-testdata", false, "write the testdata file of the current format version")
@@ -29,19 +30,39 @@ var (
 	}
 )
 
+func encodeValues(objects ...domain.KeyValue) []domain.KeyValue {
+	objects = slices.Clone(objects)
+	EncodeValues(objects)
+	return objects
+}
+
+func writeObjects(output io.Writer, stored []domain.KeyValue) error {
+	return WritePages(output, testManifest, func(yield func([]domain.KeyValue, error) bool) { yield(stored, nil) })
+}
+
 func encodeFile(t testing.TB, objects []domain.KeyValue) []byte {
+	var output bytes.Buffer
+	require.NoError(t, writeObjects(&output, encodeValues(objects...)))
+	return output.Bytes()
+}
+
+// encodeUncheckedFile returns a file with the correct checksums around frame.
+func encodeUncheckedFile(t *testing.T, frame []byte, objectCount int) []byte {
 	var output bytes.Buffer
 	writer, err := NewWriter(&output, testManifest)
 	require.NoError(t, err)
-	for _, object := range objects {
-		require.NoError(t, writer.AddObject(object))
-	}
+	writer.buffer, writer.checker.objectCount = append(make([]byte, lengthBytes), frame...), int64(objectCount)
+	require.NoError(t, writer.writeBuffer())
 	require.NoError(t, writer.Finish())
 	return output.Bytes()
 }
 
-func decodeFile(data []byte) (manifest Manifest, objects []domain.KeyValue, err error) {
-	reader, err := NewReader(bytes.NewReader(data))
+func decodeFile(data []byte) (Manifest, []domain.KeyValue, error) {
+	return readFile(data, DecodedValues)
+}
+
+func readFile(data []byte, form ValueForm) (manifest Manifest, objects []domain.KeyValue, err error) {
+	reader, err := NewReader(bytes.NewReader(data), form)
 	for err == nil {
 		var page []domain.KeyValue
 		page, err = reader.ReadObjects()
@@ -81,6 +102,9 @@ func TestFilesOfAllVersionsAreReadable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, testManifest, manifest)
 		require.Equal(t, testObjects, objects)
+		_, objects, err = readFile(data, StoredValues)
+		require.NoError(t, err)
+		require.Equal(t, encodeValues(testObjects...), objects)
 	}
 }
 
@@ -107,15 +131,32 @@ func TestLaterFormatVersionIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "use the kshard that wrote it")
 }
 
-func TestInvalidObjectsAreRefused(t *testing.T) {
-	for expected, objects := range map[string][]domain.KeyValue{
-		"out of order":      {testObjects[1], testObjects[0]},
-		"invalid revisions": {{Key: "a", CreateRevision: 1, ModRevision: testManifest.Revision + 1, Version: 1}},
+func TestInvalidObjectsAreNeitherWrittenNorRead(t *testing.T) {
+	altered := encodeValues(testObjects[0])
+	altered[0].Key += "2"
+	for expected, stored := range map[string][]domain.KeyValue{
+		"out of order":      encodeValues(testObjects[1], testObjects[0]),
+		"invalid revisions": encodeValues(domain.KeyValue{Key: "a", CreateRevision: 1, ModRevision: testManifest.Revision + 1, Version: 1}),
 		"no version":        {{Key: "a", CreateRevision: 1, ModRevision: 1}},
+		"its checksum":      altered,
 	} {
-		_, _, err := decodeFile(encodeFile(t, objects))
-		require.ErrorContains(t, err, expected)
+		require.ErrorContains(t, writeObjects(io.Discard, stored), expected)
+		for _, form := range []ValueForm{StoredValues, DecodedValues} {
+			_, _, err := readFile(encodeUncheckedFile(t, codec.Append(nil, &block{kind: kindObjects, objects: stored}), len(stored)), form)
+			require.ErrorIs(t, err, ErrDamaged)
+			require.ErrorContains(t, err, expected)
+		}
 	}
+}
+
+func TestValuesOfEarlierFormatsGetAChecksum(t *testing.T) {
+	stored := slices.Clone(testObjects)
+	stored[0].Value, stored[1].Value = payload.Encode(stored[0].Value), payload.Encode(stored[1].Value)
+	var output bytes.Buffer
+	require.NoError(t, writeObjects(&output, stored))
+	require.Equal(t, encodeFile(t, testObjects), output.Bytes())
+	stored[1].Value = stored[1].Value[:len(stored[1].Value)-1]
+	require.ErrorContains(t, writeObjects(io.Discard, stored), "decompress")
 }
 
 // checkAcceptedFile requires that data is refused, or decodes to objects that survive a round trip.
@@ -134,15 +175,9 @@ func FuzzFile(f *testing.F) {
 
 // FuzzBlock passes the checksum, which stops almost every input of FuzzFile.
 func FuzzBlock(f *testing.F) {
-	f.Add(codec.Append(nil, &block{kind: kindObjects, objects: testObjects}), uint8(len(testObjects)))
+	f.Add(codec.Append(nil, &block{kind: kindObjects, objects: encodeValues(testObjects...)}), uint8(len(testObjects)))
 	f.Add(codec.Append(nil, &block{kind: kindManifest, manifest: testManifest}), uint8(0))
 	f.Fuzz(func(t *testing.T, plain []byte, objectCount uint8) {
-		var output bytes.Buffer
-		writer, err := NewWriter(&output, testManifest)
-		require.NoError(t, err)
-		require.NoError(t, writer.writeFrame(writer.compressFrame(plain)))
-		writer.objectCount = int64(objectCount)
-		require.NoError(t, writer.Finish())
-		checkAcceptedFile(t, output.Bytes())
+		checkAcceptedFile(t, encodeUncheckedFile(t, plain, int(objectCount)))
 	})
 }

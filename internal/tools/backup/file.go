@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +24,7 @@ type File struct {
 	name      string
 	file      *os.File
 	plaintext *io.SectionReader
+	version   uint32
 	// positions holds the pages that the last ReadPages has yielded.
 	positions []Position
 }
@@ -91,13 +91,13 @@ func newFile(name string, file *os.File, key *encryption.Key) (*File, error) {
 		f.plaintext, err = key.DecryptAt(io.NewSectionReader(file, 0, info.Size()))
 	}
 	if err == nil {
-		reader, err = f.newReader()
+		reader, err = f.newReader(StoredValues)
 	}
 	if err != nil {
 		f.Close()
 		return nil, f.wrapError(err)
 	}
-	f.Manifest = reader.Manifest
+	f.Manifest, f.version = reader.Manifest, reader.version
 	return f, nil
 }
 
@@ -106,14 +106,14 @@ func (f *File) Close() { _ = f.file.Close() }
 
 func (f *File) wrapError(err error) error { return fmt.Errorf("%q: %w", f.name, err) }
 
-func (f *File) newReader() (*Reader, error) {
-	return NewReader(io.NewSectionReader(f.plaintext, 0, f.plaintext.Size()))
+func (f *File) newReader(form ValueForm) (*Reader, error) {
+	return NewReader(io.NewSectionReader(f.plaintext, 0, f.plaintext.Size()), form)
 }
 
 // ReadPages yields all objects. It ends without an error only if the whole file is intact.
-func (f *File) ReadPages() Pages {
+func (f *File) ReadPages(form ValueForm) Pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
-		reader, err := f.newReader()
+		reader, err := f.newReader(form)
 		for f.positions = nil; err == nil; {
 			var page []domain.KeyValue
 			if page, err = reader.ReadObjects(); err != nil {
@@ -133,8 +133,8 @@ func (f *File) ReadPages() Pages {
 func (f *File) GetPosition() Position { return f.positions[len(f.positions)-1] }
 
 // RereadPage returns the page at position. It is safe for concurrent use.
-func (f *File) RereadPage(position Position) ([]domain.KeyValue, error) {
-	page, err := RereadObjects(f.plaintext, position)
+func (f *File) RereadPage(position Position, form ValueForm) ([]domain.KeyValue, error) {
+	page, err := rereadObjects(f.plaintext, f.version, position, form)
 	if err != nil {
 		return nil, f.wrapError(err)
 	}
@@ -150,40 +150,4 @@ func (f *File) InterleavePositions(sectionCount int) (positions []Position) {
 		}
 	}
 	return positions
-}
-
-// WriteVerified writes source to output. It decodes the same bytes concurrently, so it succeeds only if a restore accepts them.
-func WriteVerified(output io.Writer, manifest Manifest, source Pages) error {
-	pipeReader, pipeWriter := io.Pipe()
-	verified := make(chan error, 1)
-	go func() {
-		reader, err := NewReader(pipeReader)
-		for err == nil {
-			_, err = reader.ReadObjects()
-		}
-		if errors.Is(err, io.EOF) {
-			verified <- nil
-			return
-		}
-		err = fmt.Errorf("verify the written backup: %w", err)
-		verified <- errors.Join(err, pipeReader.CloseWithError(err))
-	}()
-	return cmp.Or(WritePages(io.MultiWriter(output, pipeWriter), manifest, source), pipeWriter.Close(), <-verified)
-}
-
-// WritePages writes a complete backup of source to output.
-func WritePages(output io.Writer, manifest Manifest, source Pages) error {
-	writer, err := NewWriter(output, manifest)
-	if err != nil {
-		return err
-	}
-	for page, err := range source {
-		for index := 0; err == nil && index < len(page); index++ {
-			err = writer.AddObject(page[index])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return writer.Finish()
 }

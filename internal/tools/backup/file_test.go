@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,7 +29,8 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	var content bytes.Buffer
 	writer, err := NewWriter(&content, Manifest{Revision: 1, Ceiling: 1})
 	require.NoError(t, err)
-	blockValue := make([]byte, 4<<20)
+	blockValue := make([]byte, 1+targetBlockBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(blockValue[1:])
 	for key := 'a'; key <= 'k'; key++ {
 		require.NoError(t, writer.AddObject(domain.KeyValue{Key: fmt.Sprintf("%c", key), Value: blockValue, CreateRevision: 1, ModRevision: 1, Version: 1}))
 	}
@@ -40,7 +42,7 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	defer file.Close()
 
 	for range 2 {
-		keys, err := collectKeys(file.ReadPages())
+		keys, err := collectKeys(file.ReadPages(StoredValues))
 		require.NoError(t, err)
 		require.Equal(t, "abcdefghijk", keys)
 	}
@@ -57,7 +59,7 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 func interleavePages(file *File) Pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for _, position := range file.InterleavePositions(8) {
-			if !yield(file.RereadPage(position)) {
+			if !yield(file.RereadPage(position, StoredValues)) {
 				return
 			}
 		}

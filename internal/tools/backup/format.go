@@ -1,6 +1,6 @@
 // Package backup reads and writes backup files.
 //
-// A file is a signature, a 4-byte format version, and blocks. A block is a 4-byte length, a zstd
+// A file is a signature, a 4-byte format version, and blocks. A block is a 4-byte length, a
 // frame of that length, and the CRC-32C of every preceding byte of the file except earlier
 // checksums, so a missing, repeated or reordered block is detected like a changed byte. Integers
 // outside frames are big-endian.
@@ -8,15 +8,23 @@
 // A frame holds a kind byte and a body. The first block is the Manifest, the following ones hold
 // the objects in ascending key order, and the last one holds their number.
 //
-// A Reader or a Writer serves one goroutine at a time, and owns the goroutines that compress or decompress its
-// blocks.
+// Values are in the stored form, so a backup and a restore copy them with their checksums, and neither compresses anything.
+// Version 1 has decoded values instead, and compresses each frame with zstd.
+//
+// A Reader or a Writer serves one goroutine at a time. A Reader owns the goroutines that decode its blocks.
 package backup
 
 import (
 	"errors"
+	"fmt"
 	"hash/crc32"
+	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -25,12 +33,13 @@ import (
 
 const (
 	signature     = "kshard backup\n"
-	formatVersion = 1
+	formatVersion = 2
+	lengthBytes   = 4
 
-	// targetBlockBytes is the uncompressed size at which a block ends.
-	targetBlockBytes = 4 << 20
+	// targetBlockBytes is the size at which a block ends. A restore stores one block in one call.
+	targetBlockBytes = admin.MaxBatchBytes
 	// maxBlockBytes bounds the memory that a damaged block can claim.
-	maxBlockBytes = payload.MaxDecodedLength + 2*targetBlockBytes
+	maxBlockBytes = payload.MaxDecodedLength + 8<<20
 )
 
 type blockKind uint8
@@ -55,7 +64,15 @@ type Manifest struct {
 	Ceiling   domain.Revision `json:"ceiling"`
 	StartTime time.Time       `json:"start_time"`
 	// MissingSpans belong to the shards that a partial backup has skipped.
-	MissingSpans []keyspace.Span `json:"missing_spans,omitempty" since:"3"`
+	MissingSpans []keyspace.Span       `json:"missing_spans,omitempty" since:"3"`
+	Indexes      cluster.IndexSettings `json:"indexes,omitzero" since:"6"`
+}
+
+func (m *Manifest) checkRevisions() error {
+	if m.Revision <= 0 || m.Ceiling < m.Revision {
+		return fmt.Errorf("the manifest has the invalid revision %d and ceiling %d", m.Revision, m.Ceiling)
+	}
+	return nil
 }
 
 // block is the content of a frame. Only the field that kind selects is used.
@@ -99,4 +116,53 @@ func CodeVersion(object *domain.KeyValue, c *codec.Codec) {
 	if c.IsDecoding() && (object.Key == "" || object.Version < 0) {
 		c.SetError(errors.New("an object has no key or a negative version"))
 	}
+}
+
+var getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(maxReadAheadCount))
+})
+
+// decodeFrame returns the content of a frame of a file in version, with its values in form. They may alias frame.
+func decodeFrame(frame []byte, version uint32, form ValueForm) (content block, err error) {
+	if version == 1 {
+		decoder, err := getDecoder()
+		if err == nil {
+			frame, err = decoder.DecodeAll(frame, nil)
+		}
+		if err != nil {
+			return content, err
+		}
+	}
+	switch err = codec.Decode(frame, &content); {
+	case err != nil:
+	case version == 1 && form == StoredValues:
+		EncodeValues(content.objects)
+	case version > 1 && form == StoredValues:
+		err = verifyValues(content.objects)
+	case version > 1:
+		err = DecodeValues(content.objects)
+	}
+	return content, err
+}
+
+// objectChecker checks the objects of a backup of revision, in the order of the file.
+type objectChecker struct {
+	revision    domain.Revision
+	lastKey     string
+	objectCount int64
+}
+
+func (c *objectChecker) checkObjects(objects []domain.KeyValue) error {
+	for index := range objects {
+		object := &objects[index]
+		if object.Key <= c.lastKey {
+			return fmt.Errorf("key %.100q is out of order", object.Key)
+		}
+		if object.CreateRevision <= 0 || object.CreateRevision > object.ModRevision || object.ModRevision > c.revision || object.Deadline < 0 {
+			return fmt.Errorf("key %.100q has invalid revisions or an invalid TTL", object.Key)
+		}
+		c.lastKey = object.Key
+	}
+	c.objectCount += int64(len(objects))
+	return nil
 }

@@ -9,32 +9,26 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// maxReadAheadCount bounds the blocks that are decompressed in parallel.
+// maxReadAheadCount bounds the blocks that are decoded in parallel.
 const maxReadAheadCount = 8
-
-var getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(maxReadAheadCount))
-})
 
 // Reader streams a backup. It is not safe for concurrent use.
 type Reader struct {
 	Manifest Manifest
 
 	input    io.Reader
+	version  uint32
+	form     ValueForm
 	checksum uint32
 	// offset is the number of bytes read.
 	offset int64
 	// current is the block that was returned last. readAhead follows it, and ends at the first error.
-	current     decodedBlock
-	readAhead   []decodedBlock
-	objectCount int64
-	lastKey     string
+	current   decodedBlock
+	readAhead []decodedBlock
+	checker   objectChecker
 }
 
 // Position is the start of a block, with the checksum of the file up to there.
@@ -51,9 +45,9 @@ type decodedBlock struct {
 	err       error
 }
 
-// NewReader reads the start of a backup from input.
-func NewReader(input io.Reader) (*Reader, error) {
-	r := &Reader{input: input}
+// NewReader reads the start of a backup from input. Its objects will have values in form.
+func NewReader(input io.Reader, form ValueForm) (*Reader, error) {
+	r := &Reader{input: input, form: form}
 	header, err := r.readBytes(&r.current, int64(len(signature))+4)
 	if err != nil {
 		return nil, err
@@ -61,21 +55,21 @@ func NewReader(input io.Reader) (*Reader, error) {
 	if !bytes.HasPrefix(header, []byte(signature)) {
 		return nil, r.current.newDamageError("it lacks the signature of a kshard backup; for an etcd snapshot, start etcd on it and use `kshard import`")
 	}
-	if version := binary.BigEndian.Uint32(header[len(signature):]); version != formatVersion {
-		return nil, fmt.Errorf("the backup has format version %d, but this kshard reads version %d: use the kshard that wrote it, or a later one", version, formatVersion)
+	if r.version = binary.BigEndian.Uint32(header[len(signature):]); r.version < 1 || r.version > formatVersion {
+		return nil, fmt.Errorf("the backup has format version %d, but this kshard reads the versions up to %d: use the kshard that wrote it, or a later one", r.version, formatVersion)
 	}
 	r.checksum = crc32.Checksum(header, checksumTable)
 	first, err := r.readBlock(1)
 	if err != nil {
 		return nil, err
 	}
-	if r.Manifest = first.manifest; first.kind != kindManifest || r.Manifest.Revision <= 0 || r.Manifest.Ceiling < r.Manifest.Revision {
+	if r.Manifest, r.checker.revision = first.manifest, first.manifest.Revision; first.kind != kindManifest || r.Manifest.checkRevisions() != nil {
 		return nil, r.current.newDamageError("the manifest is missing or invalid")
 	}
 	return r, nil
 }
 
-// ReadObjects returns the next objects, as Writer.AddObject received them. The caller owns them.
+// ReadObjects returns the next objects. The caller owns them.
 // Only io.EOF shows that the file is complete.
 func (r *Reader) ReadObjects() ([]domain.KeyValue, error) {
 	next, err := r.readBlock(maxReadAheadCount)
@@ -83,9 +77,9 @@ func (r *Reader) ReadObjects() ([]domain.KeyValue, error) {
 	case err != nil:
 		return nil, err
 	case next.kind == kindObjects:
-		return next.objects, r.checkObjects(next.objects)
-	case next.kind != kindTrailer || next.objectCount != r.objectCount:
-		return nil, r.current.newDamageError("expected objects or a trailer that counts %d objects", r.objectCount)
+		return next.objects, r.current.convertError(r.checker.checkObjects(next.objects))
+	case next.kind != kindTrailer || next.objectCount != r.checker.objectCount:
+		return nil, r.current.newDamageError("expected objects or a trailer that counts %d objects", r.checker.objectCount)
 	}
 	if r.offset == r.current.endOffset {
 		if _, err := io.ReadFull(r.input, make([]byte, 1)); err != nil {
@@ -98,26 +92,11 @@ func (r *Reader) ReadObjects() ([]domain.KeyValue, error) {
 // GetPosition returns the position of the objects that ReadObjects returned last.
 func (r *Reader) GetPosition() Position { return r.current.start }
 
-// RereadObjects returns the objects that a Reader of the same input has returned at position.
-func RereadObjects(input io.ReaderAt, position Position) ([]domain.KeyValue, error) {
-	r := &Reader{input: io.NewSectionReader(input, position.offset, maxBlockBytes+8), offset: position.offset, checksum: position.checksum}
+// rereadObjects returns the objects that a Reader of the same input has returned at position.
+func rereadObjects(input io.ReaderAt, version uint32, position Position, form ValueForm) ([]domain.KeyValue, error) {
+	r := &Reader{input: io.NewSectionReader(input, position.offset, maxBlockBytes+8), version: version, form: form, offset: position.offset, checksum: position.checksum}
 	content, err := r.readBlock(1)
 	return content.objects, err
-}
-
-func (r *Reader) checkObjects(objects []domain.KeyValue) error {
-	for index := range objects {
-		object := &objects[index]
-		if object.Key <= r.lastKey {
-			return r.current.newDamageError("key %.100q is out of order", object.Key)
-		}
-		if object.CreateRevision <= 0 || object.CreateRevision > object.ModRevision || object.ModRevision > r.Manifest.Revision || object.Deadline < 0 {
-			return r.current.newDamageError("key %.100q has invalid revisions or an invalid TTL", object.Key)
-		}
-		r.lastKey = object.Key
-	}
-	r.objectCount += int64(len(objects))
-	return nil
 }
 
 // readBlock returns the next block. If none has been read ahead, it decodes up to batchSize in parallel.
@@ -133,7 +112,10 @@ func (r *Reader) readBlock(batchSize int) (block, error) {
 				break
 			}
 			next.endOffset = r.offset
-			decoders.Go(func() { next.err = next.decodeFrame(frame) })
+			decoders.Go(func() {
+				next.block, next.err = decodeFrame(frame, r.version, r.form)
+				next.err = next.convertError(next.err)
+			})
 		}
 		decoders.Wait()
 	}
@@ -141,9 +123,9 @@ func (r *Reader) readBlock(batchSize int) (block, error) {
 	return r.current.block, r.current.err
 }
 
-// readFrame returns the compressed content of target after verifying its checksum.
+// readFrame returns the content of target after verifying its checksum.
 func (r *Reader) readFrame(target *decodedBlock) ([]byte, error) {
-	prefix, err := r.readBytes(target, 4)
+	prefix, err := r.readBytes(target, lengthBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -164,27 +146,19 @@ func (r *Reader) readFrame(target *decodedBlock) ([]byte, error) {
 
 // readBytes returns the next length bytes of target. A damaged length allocates little more than the input holds.
 func (r *Reader) readBytes(target *decodedBlock, length int64) ([]byte, error) {
-	var buffer bytes.Buffer
-	count, err := io.CopyN(&buffer, r.input, length)
+	buffer := bytes.NewBuffer(make([]byte, 0, min(length, 2*targetBlockBytes)+bytes.MinRead))
+	count, err := io.CopyN(buffer, r.input, length)
 	if r.offset += count; errors.Is(err, io.EOF) {
 		return nil, target.newDamageError("the file is truncated after %d bytes", r.offset)
 	}
 	return buffer.Bytes(), err
 }
 
-func (b *decodedBlock) decodeFrame(frame []byte) error {
-	decoder, err := getDecoder()
-	if err != nil {
-		return err
-	}
-	plain, err := decoder.DecodeAll(frame, nil)
+func (b *decodedBlock) convertError(err error) error {
 	if err == nil {
-		err = codec.Decode(plain, &b.block)
+		return nil
 	}
-	if err != nil {
-		return b.newDamageError("%v", err)
-	}
-	return nil
+	return b.newDamageError("%v", err)
 }
 
 func (b *decodedBlock) newDamageError(format string, arguments ...any) error {

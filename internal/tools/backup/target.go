@@ -23,7 +23,7 @@ type Target struct {
 	Key    *encryption.Key
 }
 
-// WriteBackup saves source. The object changes only once the backup is complete, and only if that supersedes it.
+// WriteBackup saves source, which has stored values. The object changes only once the backup is complete, and only if that supersedes it.
 func (t Target) WriteBackup(ctx context.Context, manifest Manifest, source Pages) error {
 	objectCount, isEmpty := 0, false
 	counted := func(yield func([]domain.KeyValue, error) bool) {
@@ -35,7 +35,7 @@ func (t Target) WriteBackup(ctx context.Context, manifest Manifest, source Pages
 		isEmpty = objectCount == 0
 	}
 	produce := func(output io.Writer) error {
-		return t.Key.Encrypt(output, func(output io.Writer) error { return WriteVerified(output, manifest, counted) })
+		return t.Key.Encrypt(output, func(output io.Writer) error { return WritePages(output, manifest, counted) })
 	}
 	if t.Stream != nil {
 		return produce(t.Stream)
@@ -68,7 +68,7 @@ func (t Target) findRefusalReason(input io.Reader, manifest Manifest, isEmpty bo
 	var reader *Reader
 	input, err := t.Key.Decrypt(input)
 	if err == nil {
-		reader, err = NewReader(input)
+		reader, err = NewReader(input, StoredValues)
 	}
 	if err != nil {
 		return fmt.Sprintf("it is not a readable kshard backup (%v)", err)

@@ -139,11 +139,17 @@ func (m *maintainer) writeBase(ctx context.Context, last archive.Header) (byteCo
 		return 0, err
 	}
 	defer c.Close()
-	manifest := backup.Manifest{ClusterID: last.ClusterID, KeyPrefix: c.GetState().KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time}
+	manifest := backup.Manifest{
+		ClusterID: last.ClusterID, KeyPrefix: c.GetState().KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time, Indexes: last.Indexes,
+	}
 	objectCount, startTime := 0, time.Now()
 	err = m.Archive.WriteBase(ctx, last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) {
-		for page, err := range c.ReadSnapshot(ctx, manifest, manifest.StartTime) {
-			if objectCount, byteCount = objectCount+len(page), byteCount+int64(archive.CountBytes(page)); !yield(page, err) {
+		for page, err := range c.ReadSnapshot(ctx, manifest, manifest.StartTime, m.MaxBaseByteRate) {
+			for index := range page {
+				// The size is compared with that of segments, which have decoded values.
+				byteCount += int64(archive.GetByteCount(&page[index]) - len(page[index].Value) + backup.StoredValues.GetDecodedLength(&page[index]))
+			}
+			if objectCount += len(page); !yield(page, err) {
 				return
 			}
 		}

@@ -121,6 +121,7 @@ func (s *session) prepareSegment(previous link, segment *archive.Segment) (prepa
 	state := s.sampler.getState()
 	segment.ArchiveID, segment.ClusterID, segment.Ceiling = previous.ArchiveID, state.ClusterID, max(state.Sequencer.Ceiling, segment.Through)
 	segment.Sequence, segment.StartSequence, segment.PreviousDigest, segment.WriteTime = previous.Sequence+1, previous.StartSequence, previous.digest, time.Now().UTC()
+	segment.Indexes = state.Indexes
 	segment.BaseByteCount, segment.AddedByteCount = s.progress.addBytes(int64(archive.CountBytes(segment.Changes)))
 	upload, err := s.Archive.PrepareUpload(segment)
 	return preparedSegment{link{segment.Header, segment.Digest}, upload}, err

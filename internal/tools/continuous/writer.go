@@ -53,6 +53,8 @@ type Options struct {
 	Connect func(context.Context) (*transfer.Cluster, error)
 	// Retention is how far back a restore must reach. BaseInterval is the longest time between two bases.
 	Retention, BaseInterval time.Duration
+	// MaxBaseByteRate is the MaxByteRate of each base.
+	MaxBaseByteRate float64
 	// ReportMessage must be safe for concurrent use.
 	ReportMessage func(format string, arguments ...any)
 }

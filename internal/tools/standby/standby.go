@@ -104,6 +104,7 @@ func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) erro
 		if err := r.ingest.StoreChanges(ctx, batch.Changes); err != nil || !batch.IsComplete {
 			return err
 		}
+		r.ingest.Cluster.UpdateIndexes(ctx, r.position.Indexes, batch.Destination.Indexes, r.Reporter)
 		r.position = batch.Destination
 		return r.advanceRecord(ctx, destination, false)
 	})

@@ -24,6 +24,8 @@ type BackupOptions struct {
 	Time time.Time
 	// SkipsUnreachableShards allows a partial backup.
 	SkipsUnreachableShards bool
+	// MaxByteRate, unless zero, limits the bytes of keys and stored values per second.
+	MaxByteRate float64
 }
 
 // FindRevision returns a revision that the cluster had reached at or shortly before pastTime.
@@ -55,7 +57,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, target backup.Target, options
 			err = c.checkReadable(ctx, manifest)
 		}
 		if err == nil {
-			source := c.ReadSnapshot(ctx, manifest, stateTime)
+			source := c.ReadSnapshot(ctx, manifest, stateTime, options.MaxByteRate)
 			err, isRepeatable = target.WriteBackup(ctx, manifest, reportPages(ctx, source, &result.Totals, reporter, "saving")), target.Stream == nil
 		}
 		if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
@@ -108,6 +110,7 @@ func (c *Cluster) findReadableRevision(ctx context.Context, manifest backup.Mani
 func (c *Cluster) buildManifest(ctx context.Context, revision domain.Revision, allowsMissingSpans bool) (backup.Manifest, error) {
 	manifest := backup.Manifest{
 		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
+		Indexes: c.state.Indexes,
 	}
 	if c.state.IsIngesting {
 		return manifest, ErrIngesting

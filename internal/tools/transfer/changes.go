@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // ErrHistoryGap means that a compaction, a recovery or an ingest has removed changes.
@@ -42,7 +43,7 @@ func (c *Cluster) ReadChanges(ctx context.Context, span keyspace.Span, after, th
 		return ChangePage{}, ErrHistoryGap
 	}
 	domain.ShiftDeadlines(reply.KeyValues, time.Duration(time.Now().UnixNano()))
-	return ChangePage{Changes: reply.KeyValues, Through: reply.Revision, NextKey: reply.NextKey, Hidden: reply.Hidden}, decodePage(reply.KeyValues)
+	return ChangePage{Changes: reply.KeyValues, Through: reply.Revision, NextKey: reply.NextKey, Hidden: reply.Hidden}, backup.DecodeValues(reply.KeyValues)
 }
 
 // ReportBackup stores the progress of a continuous backup in the catalog.

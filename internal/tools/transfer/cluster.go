@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,8 +21,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 const (
@@ -98,7 +97,7 @@ func (c *Cluster) callGateway(ctx context.Context, request ingest.Request) (repl
 }
 
 func (c *Cluster) invokeGateway(ctx context.Context, request ingest.Request, reply *ingest.Reply) error {
-	return c.gateways.InvokeWithRetryTimeout(ctx, c.timeout, admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, reply) })
+	return c.gateways.InvokeWithRetryTimeout(ctx, c.timeout, admin.DataMethod, codec.Append(ingest.NewBuffer(request.KeyValues), &request), func(data []byte) error { return codec.Decode(data, reply) })
 }
 
 func (c *Cluster) callController(ctx context.Context, method string, body, result any) error {
@@ -136,7 +135,7 @@ func decodeValues(source pages) pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range source {
 			if err == nil {
-				err = decodePage(page)
+				err = backup.DecodeValues(page)
 			}
 			if !yield(page, err) || err != nil {
 				return
@@ -145,28 +144,12 @@ func decodeValues(source pages) pages {
 	}
 }
 
-func decodePage(page []domain.KeyValue) (err error) {
-	for index := range page {
-		if version := &page[index]; version.IsLive() {
-			if version.Value, err = payload.AppendVerified(nil, version.Key, version.Value); err != nil {
-				return fmt.Errorf("key %q: %w", version.Key, err)
-			}
-		}
-	}
-	return nil
-}
-
-// sendVersions sends versions in order, in as many copies of request as their size needs.
+// sendVersions sends versions, which have stored values, in order, in as many copies of request as their size needs.
 func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, versions []domain.KeyValue) error {
-	const maxMetadataBytes = 70
-	versions = slices.Clone(versions)
 	start, byteCount := 0, 0
 	for index := range versions {
 		version := &versions[index]
-		if version.IsLive() {
-			version.Value = payload.EncodeWithChecksum(version.Key, version.Value)
-		}
-		if byteCount += len(version.Key) + len(version.Value) + maxMetadataBytes; byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
+		if byteCount += ingest.GetEncodedSize(version); byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
 			continue
 		}
 		request.KeyValues = versions[start : index+1]

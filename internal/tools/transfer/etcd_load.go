@@ -83,7 +83,7 @@ func (e *Etcd) copyObjects(ctx context.Context, file *backup.File, reporter Repo
 	var expected setDigest
 	err := e.runWithFence(ctx, func(isFenceHeld clientv3.Cmp) error {
 		leases := newLeaseGranter(e)
-		_, err := visitPages(ctx, observePages(file.ReadPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+		_, err := visitPages(ctx, observePages(file.ReadPages(backup.DecodedValues), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
 			return leases.writeObjects(ctx, page, func(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
 				return e.createObject(ctx, object, lease, isFenceHeld)
 			})

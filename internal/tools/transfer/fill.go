@@ -32,7 +32,7 @@ type FillSource struct {
 func (c *Cluster) OpenFillSource(ctx context.Context, file *backup.File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
 	source, digest := &FillSource{file: file, spans: spans}, sha256.New()
 	saved, written, sizes := newFormatSet(c.state.GetLayout()), newFormatSet(c.state.GetLayout()), sizeCheck{cluster: c}
-	selected := source.selectObjects(observePages(file.ReadPages(), func(page []domain.KeyValue) {
+	selected := source.selectObjects(observePages(file.ReadPages(backup.DecodedValues), func(page []domain.KeyValue) {
 		for index := range page {
 			saved.addHeader(&page[index])
 		}
@@ -45,7 +45,7 @@ func (c *Cluster) OpenFillSource(ctx context.Context, file *backup.File, spans [
 			digest.Write(codec.Append(nil, &object))
 			written.addObject(&object)
 		}
-		return sizes.checkPage(ctx, page)
+		return sizes.checkPage(ctx, page, backup.DecodedValues)
 	})
 	if err == nil {
 		err = c.checkReadability(ctx, file, written, saved, spans)
@@ -81,7 +81,7 @@ func (s *FillSource) selectObjects(source pages) pages {
 // FillShard returns nil once the successor of the lost shard holds exactly the objects of source, and accepts
 // no others. Until then it may be repeated, also with another source.
 func (c *Cluster) FillShard(ctx context.Context, shard domain.ShardID, source *FillSource, reporter Reporter) error {
-	differences := listDifferences(source.selectObjects(source.file.ReadPages()), func(yield func(domain.KeyValue, error) bool) {
+	differences := listDifferences(source.selectObjects(source.file.ReadPages(backup.DecodedValues)), func(yield func(domain.KeyValue, error) bool) {
 		for _, span := range source.spans {
 			for page, err := range c.readObjects(ctx, ingest.Request{Operation: ingest.ReadFilled, ID: c.state.ClusterID, Span: span}) {
 				if err != nil {
@@ -97,6 +97,7 @@ func (c *Cluster) FillShard(ctx context.Context, shard domain.ShardID, source *F
 		}
 	})
 	_, err := visitPages(ctx, differences, maxCallCount, reporter, "restoring", func(ctx context.Context, page []domain.KeyValue) error {
+		backup.EncodeValues(page)
 		return c.sendVersions(ctx, ingest.Request{Operation: ingest.Fill, ID: c.state.ClusterID, Shard: shard}, page)
 	})
 	if err != nil {

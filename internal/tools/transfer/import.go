@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 const (
@@ -166,7 +167,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
 	historyFloor := max(i.historyFloor, findIssuedRevision(&described, i.revision)+1)
 	if historyFloor > i.revision {
-		historyFloor = ingest.ImportWithoutHistory
+		historyFloor = ingest.NoHistory
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
 	// An earlier cluster may have continued from the same source.
@@ -226,7 +227,7 @@ func (r sectionReporter) ReportProgress(step string, section Totals) {
 
 // prepareVersions checks the sizes of versions, and adds their deadlines.
 func (i *importer) prepareVersions(ctx context.Context, versions []domain.KeyValue) error {
-	if err := i.sizes.checkPage(ctx, versions); err != nil {
+	if err := i.sizes.checkPage(ctx, versions, backup.DecodedValues); err != nil {
 		return err
 	}
 	if err := i.target.Checklist.checkVerified(i.reporter); err != nil {
@@ -245,5 +246,5 @@ func (i *importer) copySection(ctx context.Context, scan *etcdScan, reporter Rep
 				return
 			}
 		}
-	}, reporter)
+	}, backup.DecodedValues, reporter)
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // ErrIngesting refuses a backup during an ingest.
@@ -31,11 +33,17 @@ func (c *Cluster) beginIngest(ctx context.Context) (Ingest, error) {
 }
 
 // storeSnapshot stores pages concurrently, which is safe because each key occurs once.
-func (i Ingest) storeSnapshot(ctx context.Context, source pages, reporter Reporter) (Totals, error) {
-	return visitPages(ctx, source, cap(i.Cluster.callSlots), reporter, "copying", i.storeVersions)
+func (i Ingest) storeSnapshot(ctx context.Context, source pages, form backup.ValueForm, reporter Reporter) (Totals, error) {
+	return visitPages(ctx, source, cap(i.Cluster.callSlots), reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+		return i.storeVersions(ctx, page, form)
+	})
 }
 
-func (i Ingest) storeVersions(ctx context.Context, versions []domain.KeyValue) error {
+func (i Ingest) storeVersions(ctx context.Context, versions []domain.KeyValue, form backup.ValueForm) error {
+	if form == backup.DecodedValues {
+		versions = slices.Clone(versions)
+		backup.EncodeValues(versions)
+	}
 	return i.Cluster.sendVersions(ctx, ingest.Request{Operation: ingest.Store, ID: i.ID}, versions)
 }
 
@@ -49,7 +57,7 @@ func (i Ingest) StoreChanges(ctx context.Context, changes []domain.KeyValue) err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range lanes {
-		group.Go(func() error { return i.storeVersions(ctx, lane) })
+		group.Go(func() error { return i.storeVersions(ctx, lane, backup.DecodedValues) })
 	}
 	return group.Wait()
 }
@@ -73,7 +81,7 @@ func (i Ingest) AdvanceStandby(ctx context.Context, proposal cluster.Standby) (c
 
 // FinishWithoutHistory opens the cluster above revision, and makes all earlier watches expire.
 func (i Ingest) FinishWithoutHistory(ctx context.Context, revision domain.Revision) error {
-	return i.finish(ctx, revision, -1)
+	return i.finish(ctx, revision, ingest.NoHistory)
 }
 
 // finish takes the fields of ingest.Finish.

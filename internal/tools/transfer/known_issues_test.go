@@ -12,12 +12,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
 func TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards(t *testing.T) {
 	var objects []domain.KeyValue
-	value := make([]byte, minPartBytes/8)
+	value := payload.Encode(make([]byte, minPartBytes/8))
 	for index := range 32 {
 		objects = append(objects, domain.KeyValue{Key: fmt.Sprintf("/registry/pods/%02d/a", index), Value: value, CreateRevision: 2, ModRevision: 2, Version: 1})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // reportOrphans reports the merged objects whose owners are all absent. lostOwnerCount omits those whose
@@ -42,7 +43,7 @@ func (m *merger) resolveOwners(ctx context.Context) (map[uidHash]bool, error) {
 	if len(unresolved) == 0 {
 		return saved, nil
 	}
-	_, err := visitPages(ctx, m.file.ReadPages(), 1, m.reporter, "checking owners", func(ctx context.Context, page []domain.KeyValue) error {
+	_, err := visitPages(ctx, m.file.ReadPages(backup.DecodedValues), 1, m.reporter, "checking owners", func(ctx context.Context, page []domain.KeyValue) error {
 		for _, object := range page {
 			metadata, err := kubeobject.Parse(object.Value)
 			if err != nil || !unresolved[hashUID(metadata.UID)] { // checkPossibleOwners covers the opaque ones.
@@ -86,7 +87,7 @@ func (m *merger) checkPossibleOwners(ctx context.Context, unresolvedDependents m
 			dependents[""] = slices.Min(slices.Collect(maps.Values(dependents)))
 		}
 	}
-	_, err := visitPages(ctx, m.file.ReadPages(), 1, m.reporter, "checking possible owners", func(ctx context.Context, page []domain.KeyValue) error {
+	_, err := visitPages(ctx, m.file.ReadPages(backup.DecodedValues), 1, m.reporter, "checking possible owners", func(ctx context.Context, page []domain.KeyValue) error {
 		group, ctx := newRequestGroup(ctx)
 		for _, object := range page {
 			namespace := m.replacedOwners.getNamespace(object.Key)

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
@@ -126,7 +129,7 @@ func reportPages(ctx context.Context, source pages, totals *Totals, reporter Rep
 
 // VerifyFile reads the whole file.
 func VerifyFile(ctx context.Context, file *backup.File, reporter Reporter) (Result, error) {
-	totals, err := countPages(ctx, file.ReadPages(), reporter, "checking")
+	totals, err := countPages(ctx, file.ReadPages(backup.StoredValues), reporter, "checking")
 	return Result{Totals: totals, Revision: file.Manifest.Revision}, err
 }
 
@@ -154,4 +157,20 @@ func visitPages(ctx context.Context, source pages, concurrency int, reporter Rep
 		return totals, err
 	}
 	return totals, context.Cause(ctx)
+}
+
+// pacePages limits source to maxByteRate bytes of keys and values per second, unless that is zero.
+func pacePages(ctx context.Context, source pages, maxByteRate float64) pages {
+	if maxByteRate == 0 {
+		return source
+	}
+	const burstSeconds = 0.1
+	startTime, bucket := time.Now(), flowcontrol.TokenBucket{Capacity: maxByteRate * burstSeconds}
+	return observePages(source, func(page []domain.KeyValue) {
+		var totals Totals
+		totals.addPage(page)
+		bucket.Refill(time.Since(startTime), maxByteRate)
+		bucket.Take(float64(totals.ByteCount))
+		_ = backoff.Sleep(ctx, bucket.GetDelay(maxByteRate)) // source reports the end of ctx.
+	})
 }

@@ -122,7 +122,7 @@ func (c *Cluster) checkReadability(ctx context.Context, file *backup.File, writt
 func (r *readabilityCheck) readLiveFormats(ctx context.Context, c *Cluster, spans []keyspace.Span, revision domain.Revision) error {
 	for len(spans) > 0 {
 		pageContext, cancel := c.withShardTimeout(ctx)
-		reply, err := c.callGateway(pageContext, ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: revision, Span: spans[0], AcceptsChecksums: true})
+		reply, err := c.callGateway(pageContext, ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: revision, Span: spans[0]})
 		cancel()
 		for page, err := range decodeValues(func(yield func([]domain.KeyValue, error) bool) { yield(reply.KeyValues, err) }) {
 			if err != nil {

@@ -28,7 +28,7 @@ func ExportReplica(ctx context.Context, path, keyPrefix string, revision domain.
 		return nil
 	}
 	err := atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error {
-		return backup.WriteVerified(output, manifest, reportPages(ctx, decodeValues(stored), &result.Totals, reporter, "saving"))
+		return backup.WritePages(output, manifest, reportPages(ctx, stored, &result.Totals, reporter, "saving"))
 	})
 	return result, err
 }

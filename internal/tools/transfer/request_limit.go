@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
 // minRequestLimit is the lowest --max-request-bytes.
@@ -23,9 +24,9 @@ type sizeCheck struct {
 	acceptedBytes int
 }
 
-func (s *sizeCheck) checkPage(ctx context.Context, page []domain.KeyValue) error {
+func (s *sizeCheck) checkPage(ctx context.Context, page []domain.KeyValue, form backup.ValueForm) error {
 	for index := range page {
-		byteCount := len(page[index].Key) + len(page[index].Value)
+		byteCount := len(page[index].Key) + form.GetDecodedLength(&page[index])
 		if byteCount <= max(s.acceptedBytes, minRequestLimit) {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -39,12 +40,14 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 		return loaded, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
 	var expected setDigest
-	begun, err := c.prepareIngest(ctx, observePages(file.ReadPages(), expected.addVersions), reporter)
+	objects := prefetchPages(ctx, func(context.Context) pages { return file.ReadPages(backup.StoredValues) })
+	begun, err := c.prepareIngest(ctx, observePages(objects, expected.addVersions), reporter)
 	if err != nil {
 		return loaded, err
 	}
+	c.UpdateIndexes(ctx, cluster.IndexSettings{}, file.Manifest.Indexes, reporter)
 	loaded.Ingest = begun
-	if loaded.Totals, err = begun.storeSnapshot(ctx, interleavePages(ctx, file, cap(c.callSlots)), reporter); err == nil {
+	if loaded.Totals, err = begun.storeSnapshot(ctx, interleavePages(ctx, file, cap(c.callSlots)), backup.StoredValues, reporter); err == nil {
 		err = loaded.clock.WaitForFloor(ctx)
 	}
 	if err == nil {
@@ -58,7 +61,7 @@ func (c *Cluster) LoadFile(ctx context.Context, file *backup.File, minRevision d
 func interleavePages(ctx context.Context, file *backup.File, sectionCount int) pages {
 	return prefetchSections(ctx, maxCallCount/2, func(_ context.Context, yield func(pageOpener) bool) {
 		for _, position := range file.InterleavePositions(sectionCount) {
-			read := func(yield func([]domain.KeyValue, error) bool) { yield(file.RereadPage(position)) }
+			read := func(yield func([]domain.KeyValue, error) bool) { yield(file.RereadPage(position, backup.StoredValues)) }
 			if !yield(func(context.Context) pages { return read }) {
 				return
 			}
@@ -103,8 +106,8 @@ func (c *Cluster) CheckKeyPrefix(file *backup.File) error {
 	return nil
 }
 
-// prepareIngest checks the cluster and every object of source, spreads the large types over the
-// shards, and begins an ingest.
+// prepareIngest checks the cluster and every object of source, which has stored values or none, spreads the
+// large types over the shards, and begins an ingest.
 func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Reporter) (begun Ingest, err error) {
 	if err := c.CheckEmpty(ctx); err != nil {
 		return begun, err
@@ -115,9 +118,9 @@ func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Repo
 			if err := ingest.CheckVersion(sizes.layout, &page[index]); err != nil {
 				return err
 			}
-			sizes.addObject(page[index].Key, len(page[index].Value))
+			sizes.addObject(page[index].Key, backup.StoredValues.GetDecodedLength(&page[index]))
 		}
-		return limit.checkPage(ctx, page)
+		return limit.checkPage(ctx, page, backup.StoredValues)
 	})
 	if err == nil {
 		err = c.Checklist.checkBeforeWrites(reporter)

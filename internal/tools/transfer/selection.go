@@ -72,7 +72,7 @@ func locateObjects(ctx context.Context, file *backup.File, selection Selection, 
 	selected := selectedObjects{namespaces: map[string]deletionState{}, savedFormats: newFormatSet(layout)}
 	var totals Totals
 	unmatchedSpans := slices.Clone(selection.Spans)
-	for page, err := range file.ReadPages() {
+	for page, err := range file.ReadPages(backup.DecodedValues) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return selected, err
 		}
@@ -137,7 +137,7 @@ func collectObjects(file *backup.File, locations []objectLocation) ([]domain.Key
 	}
 	objects := make([]domain.KeyValue, len(locations))
 	for position, indexes := range indexesByPage {
-		page, err := file.RereadPage(position)
+		page, err := file.RereadPage(position, backup.StoredValues)
 		if err != nil {
 			return nil, err
 		}
@@ -147,5 +147,5 @@ func collectObjects(file *backup.File, locations []objectLocation) ([]domain.Key
 			objects[index] = object
 		}
 	}
-	return objects, nil
+	return objects, backup.DecodeValues(objects)
 }

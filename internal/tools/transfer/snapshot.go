@@ -16,11 +16,11 @@ import (
 // One of the maxCallCount calls remains for the search of the next section.
 const sectionKeyCount, maxSectionCount = 1536, maxCallCount - 1
 
-// ReadSnapshot returns the objects of manifest, with the TTLs that they had at stateTime.
-func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time) backup.Pages {
+// ReadSnapshot returns the objects of manifest, with stored values and the TTLs that they had at stateTime.
+func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, stateTime time.Time, maxByteRate float64) backup.Pages {
 	request := newPageRequest(manifest)
 	request.AcceptsNegativeTTLs = c.state.GetFormatVersion() >= codec.Version6
-	return prefetchSections(ctx, maxSectionCount, func(ctx context.Context, yield func(pageOpener) bool) {
+	source := prefetchSections(ctx, maxSectionCount, func(ctx context.Context, yield func(pageOpener) bool) {
 		for span, err := range c.splitSnapshot(ctx, manifest) {
 			section := request
 			section.Span = span
@@ -29,6 +29,7 @@ func (c *Cluster) ReadSnapshot(ctx context.Context, manifest backup.Manifest, st
 			}
 		}
 	})
+	return pacePages(ctx, source, maxByteRate)
 }
 
 // readSection yields only splitErr, unless that is nil.
@@ -36,7 +37,7 @@ func (c *Cluster) readSection(ctx context.Context, request ingest.Request, state
 	if splitErr != nil {
 		return func(yield func([]domain.KeyValue, error) bool) { yield(nil, splitErr) }
 	}
-	return decodeValues(observePages(c.readPages(ctx, request), func(page []domain.KeyValue) { domain.ShiftDeadlines(page, time.Since(stateTime)) }))
+	return observePages(c.readPages(ctx, request), func(page []domain.KeyValue) { domain.ShiftDeadlines(page, time.Since(stateTime)) })
 }
 
 // splitSnapshot partitions the keys of manifest into ascending sections. A cluster in an earlier format finds no splits.

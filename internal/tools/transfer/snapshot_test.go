@@ -46,7 +46,7 @@ func TestSnapshotSectionsKeepTheKeyOrderAndEndAtAnError(t *testing.T) {
 		c.state.FormatVersion = codec.Version6
 		var actual []string
 		var lastErr error
-		for page, err := range c.ReadSnapshot(t.Context(), backup.Manifest{Revision: 1, MissingSpans: []keyspace.Span{missing}}, time.Now()) {
+		for page, err := range c.ReadSnapshot(t.Context(), backup.Manifest{Revision: 1, MissingSpans: []keyspace.Span{missing}}, time.Now(), 0) {
 			require.NoError(t, lastErr)
 			lastErr = err
 			for _, object := range page {
