@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/export"
 )
 
 func init() { addCommand(newBackupCommand) }
@@ -40,7 +40,7 @@ changes of every second. Run it as a service: after a restart it continues where
 		Args: cobra.ExactArgs(1),
 	}
 	connection, key := addConnectionFlags(command), addKeyFlag(command)
-	var options transfer.BackupOptions
+	var options export.BackupOptions
 	var pastTime pastTimeFlag
 	command.Flags().Int64Var((*int64)(&options.Revision), "revision", 0, "save the state at this past revision (a resourceVersion)")
 	command.Flags().Var(&pastTime, "time", "save the state just before this time: RFC 3339, or a duration before now such as 10m")
@@ -76,7 +76,7 @@ changes of every second. Run it as a service: after a restart it continues where
 				return fmt.Errorf("--time %s: %w", &pastTime, err)
 			}
 		}
-		result, err := cluster.WriteBackup(command.Context(), target, options, reporter)
+		result, err := export.WriteBackup(command.Context(), cluster, target, options, reporter)
 		return reporter.printResult("saved", result, err)
 	}
 	return command

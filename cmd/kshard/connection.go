@@ -12,13 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/checklist"
 )
 
 // connectionFlags are the flags of every subcommand that talks to a running cluster.
 type connectionFlags struct {
 	// checklist is nil without addAcceptFlag.
-	checklist       *transfer.Checklist
+	checklist       *checklist.Checklist
 	endpoints       []string
 	authorityFile   string
 	certificateFile string

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/replica"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/export"
 )
 
 func init() {
@@ -60,7 +60,7 @@ func newForkExportCommand() *cobra.Command {
 			return err
 		}
 		reporter := newTransferReporter(command)
-		result, err := transfer.ExportReplica(command.Context(), arguments[1], keyspace.ParsePrefix(*keyPrefix), reader.Revision, reader.ReadObjects(), reporter)
+		result, err := export.WriteReplica(command.Context(), arguments[1], keyspace.ParsePrefix(*keyPrefix), reader.Revision, reader.ReadObjects(), reporter)
 		return reporter.printResult("saved", result, errors.Join(err, reader.Close()))
 	}
 	return command

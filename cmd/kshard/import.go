@@ -8,7 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/migration"
 )
 
 func init() { addCommand(newImportCommand) }
@@ -17,7 +18,7 @@ type importFlags struct {
 	target      *connectionFlags
 	source      connectionFlags
 	cutoverFile string
-	options     transfer.ImportOptions
+	options     migration.ImportOptions
 }
 
 func newImportCommand() *cobra.Command {
@@ -61,8 +62,8 @@ write. An import that fails reverts that, as does --abort with --source-endpoint
 		if *isAbort && len(f.source.endpoints) == 0 {
 			return f.target.runAbort(command)
 		} else if *isAbort {
-			return f.runWithConnections(command, func(source *transfer.Etcd, cluster *transfer.Cluster) error {
-				err := cluster.AbortImport(command.Context(), source)
+			return f.runWithConnections(command, func(source *migration.Etcd, cluster *clusterclient.Cluster) error {
+				err := migration.AbortImport(command.Context(), cluster, source)
 				if err == nil {
 					fmt.Fprintln(command.OutOrStdout(), abortedMessage+", and etcd has no import's alarm")
 				}
@@ -88,13 +89,13 @@ func (f *importFlags) runImport(command *cobra.Command) error {
 		return fmt.Errorf("--cutover-file %q already exists; remove it, and create it again to start the cut-over", f.cutoverFile)
 	}
 	reporter := newTransferReporter(command)
-	return f.runWithConnections(command, func(source *transfer.Etcd, cluster *transfer.Cluster) error {
-		result, err := cluster.Import(command.Context(), source, f.options, reporter)
+	return f.runWithConnections(command, func(source *migration.Etcd, cluster *clusterclient.Cluster) error {
+		result, err := migration.ImportEtcd(command.Context(), cluster, source, f.options, reporter)
 		return reporter.printResult("imported and verified", result, err)
 	})
 }
 
-func (f *importFlags) runWithConnections(command *cobra.Command, run func(*transfer.Etcd, *transfer.Cluster) error) error {
+func (f *importFlags) runWithConnections(command *cobra.Command, run func(*migration.Etcd, *clusterclient.Cluster) error) error {
 	ctx := command.Context()
 	f.source.timeout = f.target.timeout
 	source, err := f.source.connectEtcd(ctx)

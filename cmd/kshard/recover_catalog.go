@@ -20,8 +20,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
+	"github.com/rovana-cloud/kshard/internal/tools/kubecheck"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() {
@@ -112,7 +112,7 @@ func newCatalogPlanCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), line)
 		}
 		if plan.MayLoseKeys {
-			fmt.Fprint(command.OutOrStdout(), transfer.GarbageCollectionNotice)
+			fmt.Fprint(command.OutOrStdout(), kubecheck.GarbageCollectionNotice)
 		}
 		if err := checkConfirmation(*confirmation, plan.Confirmation); err != nil {
 			return err

@@ -16,8 +16,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/kubecheck"
+	"github.com/rovana-cloud/kshard/internal/tools/shardfill"
 )
 
 func init() { addSubcommand("recover", newRecoverShardCommand) }
@@ -30,8 +32,8 @@ type shardRecovery struct {
 	confirmation string
 	// file and source are nil without --backup.
 	file               *backup.File
-	source             *transfer.FillSource
-	cluster            *transfer.Cluster
+	source             *shardfill.FillSource
+	cluster            *clusterclient.Cluster
 	allowsOtherCluster bool
 	backupRevision     domain.Revision
 }
@@ -93,7 +95,7 @@ func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string, k
 	}
 	if !r.cluster.IsSourceOf(r.file) && !r.allowsOtherCluster {
 		return fmt.Errorf("%q is a backup of another cluster, %x instead of %x; pass --allow-other-cluster if this cluster was restored from that one",
-			path, r.file.Manifest.ClusterID, r.cluster.GetID())
+			path, r.file.Manifest.ClusterID, r.cluster.State.ClusterID)
 	}
 	r.request.IsEmpty, r.request.IsRestoring = true, true
 	return r.replaceShard(command)
@@ -104,7 +106,7 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	guard, err := r.cluster.NewControllerGuard(command.Context(), plan.Spans, newTransferReporter(command))
+	guard, err := kubecheck.NewControllerGuard(command.Context(), r.cluster, plan.Spans, newTransferReporter(command))
 	if err == nil && (plan.Successor == 0 || plan.IsRestoring) {
 		err = r.confirmPlan(command, plan, guard)
 	}
@@ -185,16 +187,16 @@ func (r *shardRecovery) waitForGateways(command *cobra.Command, plan *admin.Shar
 }
 
 // confirmPlan prints plan and fails, unless the operator has confirmed it with the same flags and file.
-func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery, guard *transfer.ControllerGuard) (err error) {
+func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery, guard *kubecheck.ControllerGuard) (err error) {
 	if plan.IsRestoring && !r.request.IsEmpty {
 		return fmt.Errorf("shard %d waits for its objects; pass --backup or --empty", plan.Successor)
 	}
-	inputs := []any{r.cluster.GetID(), r.request, plan.Confirmation, plan.Spans}
+	inputs := []any{r.cluster.State.ClusterID, r.request, plan.Confirmation, plan.Spans}
 	if r.file != nil {
 		if len(plan.Spans) > 0 && len(keyspace.SubtractSpans(plan.Spans, r.file.Manifest.MissingSpans)) == 0 {
 			return fmt.Errorf("the partial backup lacks all keys of shard %d; pass an earlier backup, or --empty", r.request.Shard)
 		}
-		if r.source, err = r.cluster.OpenFillSource(command.Context(), r.file, plan.Spans, newTransferReporter(command)); err != nil {
+		if r.source, err = shardfill.OpenFillSource(command.Context(), r.cluster, r.file, plan.Spans, newTransferReporter(command)); err != nil {
 			return err
 		}
 		inputs = append(inputs, r.file.Manifest, r.source.Digest)
@@ -206,7 +208,7 @@ func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardReco
 	}
 	if err = checkConfirmation(r.confirmation, admin.ComputeConfirmation(inputs...)); err != nil {
 		r.printPlan(command.OutOrStdout(), plan)
-		fmt.Fprint(command.OutOrStdout(), r.cluster.DescribeGarbageCollection(plan.Spans))
+		fmt.Fprint(command.OutOrStdout(), kubecheck.DescribeGarbageCollection(r.cluster, plan.Spans))
 		if detectionErr != nil {
 			err = fmt.Errorf("%w.\nCheck that yourself: with the following code, you state that every instance is stopped.\n%w", detectionErr, err)
 		}
@@ -217,12 +219,12 @@ func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardReco
 // fillShard writes the backup, if there is one, and then opens the keys to clients.
 func (r *shardRecovery) fillShard(command *cobra.Command) error {
 	if r.file != nil {
-		if err := r.cluster.FillShard(command.Context(), r.request.Shard, r.source, newTransferReporter(command)); err != nil {
+		if err := shardfill.FillShard(command.Context(), r.cluster, r.request.Shard, r.source, newTransferReporter(command)); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "restored %d objects, and verified them\n", r.source.ObjectCount)
 	}
-	return r.cluster.FinishFill(command.Context(), r.request.Shard)
+	return shardfill.FinishFill(command.Context(), r.cluster, r.request.Shard)
 }
 
 func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {

@@ -11,7 +11,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/migration"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
+	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
 func init() { addCommand(newRestoreCommand) }
@@ -88,8 +90,8 @@ From a continuous backup, the command takes the last state, or that of --time or
 			return errors.New("pass either the LOCATION of a backup or --abort")
 		case command.Flags().Changed("bump-validity") && !flags.isToEtcd:
 			return errors.New("--bump-validity needs --to-etcd")
-		case flags.bumpValidity <= 0 || flags.bumpValidity > transfer.MaxBumpValidity:
-			return fmt.Errorf("--bump-validity is %v, but must be positive and at most %v", flags.bumpValidity, transfer.MaxBumpValidity)
+		case flags.bumpValidity <= 0 || flags.bumpValidity > migration.MaxBumpValidity:
+			return fmt.Errorf("--bump-validity is %v, but must be positive and at most %v", flags.bumpValidity, migration.MaxBumpValidity)
 		case *isAbort:
 			return flags.runAbort(command)
 		case flags.isFollowing || flags.isPromoting:
@@ -112,7 +114,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, location string) error
 		return errors.New("the backup is partial; pass --allow-partial to load it without the missing keys")
 	}
 	if f.isVerifyOnly {
-		result, err := transfer.VerifyFile(ctx, file, reporter)
+		result, err := file.VerifyObjects(ctx, reporter)
 		return reporter.printResult("verified", result, err)
 	}
 	if f.isToEtcd {
@@ -121,7 +123,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, location string) error
 			return err
 		}
 		defer etcd.Close()
-		result, err := etcd.LoadFile(ctx, file, transfer.LoadOptions{MinRevision: domain.Revision(f.minRevision), BumpValidity: f.bumpValidity}, reporter)
+		result, err := etcd.LoadFile(ctx, file, migration.LoadOptions{MinRevision: domain.Revision(f.minRevision), BumpValidity: f.bumpValidity}, reporter)
 		return reporter.printResult("loaded", result, err)
 	}
 	cluster, err := f.connectCluster(ctx)
@@ -132,14 +134,14 @@ func (f *restoreFlags) runRestore(command *cobra.Command, location string) error
 	if f.merge.hasSelection() {
 		return f.runMerge(command, cluster, file, reporter)
 	}
-	result, err := cluster.Restore(ctx, file, domain.Revision(f.minRevision), reporter)
+	result, err := restore.LoadCluster(ctx, cluster, file, domain.Revision(f.minRevision), reporter)
 	if err == nil {
 		reporter.ReportMessage(controllerManagerAdvice)
 	}
 	return reporter.printResult("restored", result, err)
 }
 
-func reportManifest(reporter transfer.Reporter, file *backup.File) {
+func reportManifest(reporter paging.Reporter, file *backup.File) {
 	reporter.ReportMessage("backup of cluster %x at revision %d, started %s", file.Manifest.ClusterID, file.Manifest.Revision, file.Manifest.StartTime.Format(time.RFC3339))
-	transfer.ReportMissingSpans(reporter, file.Manifest)
+	file.Manifest.ReportMissingSpans(reporter)
 }

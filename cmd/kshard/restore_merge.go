@@ -9,12 +9,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
+	"github.com/rovana-cloud/kshard/internal/tools/undo"
 )
 
 // mergeFlags are the flags of a restore into a cluster that is in use.
 type mergeFlags struct {
-	options  transfer.MergeOptions
+	options  undo.MergeOptions
 	prefixes []string
 }
 
@@ -46,19 +48,19 @@ func (f *mergeFlags) parseSelection() error {
 	return nil
 }
 
-func (f *restoreFlags) runMerge(command *cobra.Command, cluster *transfer.Cluster, file *backup.File, reporter transfer.Reporter) error {
+func (f *restoreFlags) runMerge(command *cobra.Command, cluster *clusterclient.Cluster, file *backup.File, reporter paging.Reporter) error {
 	options, output := f.merge.options, command.OutOrStdout()
 	options.AllowsPartial = f.allowsPartial
-	options.ReportAction = func(key string, action transfer.Action) {
-		if action != transfer.ActionIdentical {
+	options.ReportAction = func(key string, action undo.Action) {
+		if action != undo.ActionIdentical {
 			fmt.Fprintf(output, "%s %q\n", action, key)
 		}
 	}
-	counts, err := cluster.MergeFile(command.Context(), file, options, reporter)
+	counts, err := undo.MergeFile(command.Context(), cluster, file, options, reporter)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "%s: %d created, %d overwritten, %d kept with another value, %d identical\n", selectText(options.IsDryRun, "dry run, nothing was written", "restored"),
-		counts[transfer.ActionCreate], counts[transfer.ActionOverwrite], counts[transfer.ActionKeep], counts[transfer.ActionIdentical])
+		counts[undo.ActionCreate], counts[undo.ActionOverwrite], counts[undo.ActionKeep], counts[undo.ActionIdentical])
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -78,7 +79,7 @@ func TestPastStatesHaveTheirTTLsAndUndoAMistake(t *testing.T) {
 	file, err := backup.OpenFile(path, nil)
 	require.NoError(t, err)
 	defer file.Close()
-	for page, err := range file.ReadPages(backup.DecodedValues) {
+	for page, err := range file.ReadPages(paging.DecodedValues) {
 		require.NoError(t, err)
 		for _, object := range page {
 			singleTTLs[object.Key] = object.Deadline

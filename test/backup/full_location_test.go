@@ -13,9 +13,9 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/continuous"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -61,12 +61,12 @@ func TestFullLocationIsPruned(t *testing.T) {
 				go func() {
 					result <- continuous.Run(ctx, continuous.Options{
 						Archive: archived, Retention: retention, BaseInterval: time.Millisecond, ReportMessage: func(string, ...any) {},
-						Connect: func(ctx context.Context) (*transfer.Cluster, error) {
+						Connect: func(ctx context.Context) (*clusterclient.Cluster, error) {
 							client, err := admin.NewClient(source.Endpoints, nil)
 							if err != nil {
 								return nil, err
 							}
-							return transfer.Connect(ctx, client, time.Minute)
+							return clusterclient.Connect(ctx, client, time.Minute)
 						},
 					})
 				}()

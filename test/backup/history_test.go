@@ -15,9 +15,9 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -163,7 +163,7 @@ func assembleState(t *testing.T, source archive.Archive, target archive.Target) 
 	require.NoError(t, err)
 	defer file.Close()
 	state, ttls = map[string]version{}, map[string]time.Duration{}
-	for page, err := range file.ReadPages(backup.DecodedValues) {
+	for page, err := range file.ReadPages(paging.DecodedValues) {
 		require.NoError(t, err)
 		for _, object := range page {
 			ttls[object.Key], state[object.Key] = object.Deadline, newVersion(&mvccpb.KeyValue{

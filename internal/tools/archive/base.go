@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // Base identifies the snapshot at the end of segment Sequence, as its name does.
@@ -39,7 +40,7 @@ func (a Archive) ListBases(ctx context.Context) (bases []Base, err error) {
 }
 
 // WriteBase saves source, which has stored values, and is the state of manifest and that at the end of the published segment sequence.
-func (a Archive) WriteBase(ctx context.Context, sequence uint64, manifest backup.Manifest, source backup.Pages) error {
+func (a Archive) WriteBase(ctx context.Context, sequence uint64, manifest backup.Manifest, source paging.Pages) error {
 	base := Base{sequence, Mark{manifest.Revision, manifest.StartTime}}
 	return a.Store.WriteObject(ctx, base.String(), ctx.Err, func(output io.Writer) error {
 		return a.Key.Encrypt(output, func(output io.Writer) error { return backup.WritePages(output, manifest, source) })
@@ -75,7 +76,7 @@ func (a Archive) openBase(ctx context.Context, base Base) (*baseReader, error) {
 	r := &baseReader{base: base, object: &errorRecorder{ReadCloser: object}}
 	plaintext, err := a.Key.Decrypt(r.object)
 	if err == nil {
-		r.Reader, err = backup.NewReader(plaintext, backup.StoredValues)
+		r.Reader, err = backup.NewReader(plaintext, paging.StoredValues)
 	}
 	if err == nil && (r.Manifest.Revision != base.Revision || len(r.Manifest.MissingSpans) > 0) {
 		err = newDamageError("the content is a partial backup, or one of revision %d", r.Manifest.Revision)

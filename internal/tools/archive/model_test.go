@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 var modelStartTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -121,7 +122,7 @@ func (m *model) addBase() {
 	mark := m.last.GetLastMark()
 	manifest := backup.Manifest{ClusterID: m.last.ClusterID, Revision: mark.Revision, Ceiling: m.last.Ceiling, StartTime: mark.Time, Indexes: m.last.Indexes}
 	objects := m.getState(mark)
-	backup.EncodeValues(objects)
+	paging.EncodeValues(objects)
 	require.NoError(m.t, m.WriteBase(m.t.Context(), m.last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) { yield(objects, nil) }))
 	m.bases = append(m.bases, Base{m.last.Sequence, mark})
 }
@@ -148,7 +149,7 @@ func (m *model) restoreState(target Target) (domain.Revision, error) {
 	}
 	defer file.Close()
 	var objects []domain.KeyValue
-	for page, err := range file.ReadPages(backup.DecodedValues) {
+	for page, err := range file.ReadPages(paging.DecodedValues) {
 		require.NoError(m.t, err)
 		objects = append(objects, page...)
 	}

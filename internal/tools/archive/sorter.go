@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // defaultRunBytes bounds the changes that a sorter keeps in memory. A merge holds one of runBlockCount blocks of each run.
@@ -69,7 +70,7 @@ func (s *sorter) takeSortedChanges() []domain.KeyValue {
 	s.latest, s.byteCount = nil, 0
 	var encoders sync.WaitGroup
 	for chunk := range slices.Chunk(sorted, chunkLength) {
-		encoders.Go(func() { backup.EncodeValues(chunk) })
+		encoders.Go(func() { paging.EncodeValues(chunk) })
 	}
 	encoders.Wait()
 	return sorted

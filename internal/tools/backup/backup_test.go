@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 var isWritingTestdata = flag.Bool("write-testdata", false, "write the testdata file of the current format version")
@@ -32,7 +33,7 @@ var (
 
 func encodeValues(objects ...domain.KeyValue) []domain.KeyValue {
 	objects = slices.Clone(objects)
-	EncodeValues(objects)
+	paging.EncodeValues(objects)
 	return objects
 }
 
@@ -58,10 +59,10 @@ func encodeUncheckedFile(t *testing.T, frame []byte, objectCount int) []byte {
 }
 
 func decodeFile(data []byte) (Manifest, []domain.KeyValue, error) {
-	return readFile(data, DecodedValues)
+	return readFile(data, paging.DecodedValues)
 }
 
-func readFile(data []byte, form ValueForm) (manifest Manifest, objects []domain.KeyValue, err error) {
+func readFile(data []byte, form paging.ValueForm) (manifest Manifest, objects []domain.KeyValue, err error) {
 	reader, err := NewReader(bytes.NewReader(data), form)
 	for err == nil {
 		var page []domain.KeyValue
@@ -102,7 +103,7 @@ func TestFilesOfAllVersionsAreReadable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, testManifest, manifest)
 		require.Equal(t, testObjects, objects)
-		_, objects, err = readFile(data, StoredValues)
+		_, objects, err = readFile(data, paging.StoredValues)
 		require.NoError(t, err)
 		require.Equal(t, encodeValues(testObjects...), objects)
 	}
@@ -141,7 +142,7 @@ func TestInvalidObjectsAreNeitherWrittenNorRead(t *testing.T) {
 		"its checksum":      altered,
 	} {
 		require.ErrorContains(t, writeObjects(io.Discard, stored), expected)
-		for _, form := range []ValueForm{StoredValues, DecodedValues} {
+		for _, form := range []paging.ValueForm{paging.StoredValues, paging.DecodedValues} {
 			_, _, err := readFile(encodeUncheckedFile(t, codec.Append(nil, &block{kind: kindObjects, objects: stored}), len(stored)), form)
 			require.ErrorIs(t, err, ErrDamaged)
 			require.ErrorContains(t, err, expected)

@@ -5,17 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
-
-// Pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
-// and an error is the last element.
-type Pages = iter.Seq2[[]domain.KeyValue, error]
 
 // File is an open backup. It can be read repeatedly, also after its path has been replaced.
 type File struct {
@@ -91,7 +87,7 @@ func newFile(name string, file *os.File, key *encryption.Key) (*File, error) {
 		f.plaintext, err = key.DecryptAt(io.NewSectionReader(file, 0, info.Size()))
 	}
 	if err == nil {
-		reader, err = f.newReader(StoredValues)
+		reader, err = f.newReader(paging.StoredValues)
 	}
 	if err != nil {
 		f.Close()
@@ -106,12 +102,12 @@ func (f *File) Close() { _ = f.file.Close() }
 
 func (f *File) wrapError(err error) error { return fmt.Errorf("%q: %w", f.name, err) }
 
-func (f *File) newReader(form ValueForm) (*Reader, error) {
+func (f *File) newReader(form paging.ValueForm) (*Reader, error) {
 	return NewReader(io.NewSectionReader(f.plaintext, 0, f.plaintext.Size()), form)
 }
 
 // ReadPages yields all objects. It ends without an error only if the whole file is intact.
-func (f *File) ReadPages(form ValueForm) Pages {
+func (f *File) ReadPages(form paging.ValueForm) paging.Pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		reader, err := f.newReader(form)
 		for f.positions = nil; err == nil; {
@@ -133,7 +129,7 @@ func (f *File) ReadPages(form ValueForm) Pages {
 func (f *File) GetPosition() Position { return f.positions[len(f.positions)-1] }
 
 // RereadPage returns the page at position. It is safe for concurrent use.
-func (f *File) RereadPage(position Position, form ValueForm) ([]domain.KeyValue, error) {
+func (f *File) RereadPage(position Position, form paging.ValueForm) ([]domain.KeyValue, error) {
 	page, err := rereadObjects(f.plaintext, f.version, position, form)
 	if err != nil {
 		return nil, f.wrapError(err)
@@ -150,4 +146,10 @@ func (f *File) InterleavePositions(sectionCount int) (positions []Position) {
 		}
 	}
 	return positions
+}
+
+// VerifyObjects reads the whole f.
+func (f *File) VerifyObjects(ctx context.Context, reporter paging.Reporter) (paging.Result, error) {
+	totals, err := paging.CountPages(ctx, f.ReadPages(paging.StoredValues), reporter, "checking")
+	return paging.Result{Totals: totals, Revision: f.Manifest.Revision}, err
 }

@@ -11,9 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
-func collectKeys(source Pages) (keys string, err error) {
+func collectKeys(source paging.Pages) (keys string, err error) {
 	for page, err := range source {
 		if err != nil {
 			return keys, err
@@ -42,7 +43,7 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	defer file.Close()
 
 	for range 2 {
-		keys, err := collectKeys(file.ReadPages(StoredValues))
+		keys, err := collectKeys(file.ReadPages(paging.StoredValues))
 		require.NoError(t, err)
 		require.Equal(t, "abcdefghijk", keys)
 	}
@@ -56,10 +57,10 @@ func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged, "a change after the first pass")
 }
 
-func interleavePages(file *File) Pages {
+func interleavePages(file *File) paging.Pages {
 	return func(yield func([]domain.KeyValue, error) bool) {
 		for _, position := range file.InterleavePositions(8) {
-			if !yield(file.RereadPage(position, StoredValues)) {
+			if !yield(file.RereadPage(position, paging.StoredValues)) {
 				return
 			}
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 const (
@@ -123,7 +124,7 @@ var getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 })
 
 // decodeFrame returns the content of a frame of a file in version, with its values in form. They may alias frame.
-func decodeFrame(frame []byte, version uint32, form ValueForm) (content block, err error) {
+func decodeFrame(frame []byte, version uint32, form paging.ValueForm) (content block, err error) {
 	if version == 1 {
 		decoder, err := getDecoder()
 		if err == nil {
@@ -135,12 +136,12 @@ func decodeFrame(frame []byte, version uint32, form ValueForm) (content block, e
 	}
 	switch err = codec.Decode(frame, &content); {
 	case err != nil:
-	case version == 1 && form == StoredValues:
-		EncodeValues(content.objects)
-	case version > 1 && form == StoredValues:
-		err = verifyValues(content.objects)
+	case version == 1 && form == paging.StoredValues:
+		paging.EncodeValues(content.objects)
+	case version > 1 && form == paging.StoredValues:
+		err = paging.VerifyValues(content.objects)
 	case version > 1:
-		err = DecodeValues(content.objects)
+		err = paging.DecodeValues(content.objects)
 	}
 	return content, err
 }
@@ -165,4 +166,15 @@ func (c *objectChecker) checkObjects(objects []domain.KeyValue) error {
 	}
 	c.objectCount += int64(len(objects))
 	return nil
+}
+
+// ReportMissingSpans names what a partial backup lacks.
+func (m *Manifest) ReportMissingSpans(reporter paging.Reporter) {
+	if m.ClusterID == 0 {
+		reporter.ReportMessage("warning: the file is the export of one replica, and lacks all other keys")
+		return
+	}
+	for _, span := range m.MissingSpans {
+		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable or had been replaced", span)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // maxReadAheadCount bounds the blocks that are decoded in parallel.
@@ -21,7 +22,7 @@ type Reader struct {
 
 	input    io.Reader
 	version  uint32
-	form     ValueForm
+	form     paging.ValueForm
 	checksum uint32
 	// offset is the number of bytes read.
 	offset int64
@@ -46,7 +47,7 @@ type decodedBlock struct {
 }
 
 // NewReader reads the start of a backup from input. Its objects will have values in form.
-func NewReader(input io.Reader, form ValueForm) (*Reader, error) {
+func NewReader(input io.Reader, form paging.ValueForm) (*Reader, error) {
 	r := &Reader{input: input, form: form}
 	header, err := r.readBytes(&r.current, int64(len(signature))+4)
 	if err != nil {
@@ -93,7 +94,7 @@ func (r *Reader) ReadObjects() ([]domain.KeyValue, error) {
 func (r *Reader) GetPosition() Position { return r.current.start }
 
 // rereadObjects returns the objects that a Reader of the same input has returned at position.
-func rereadObjects(input io.ReaderAt, version uint32, position Position, form ValueForm) ([]domain.KeyValue, error) {
+func rereadObjects(input io.ReaderAt, version uint32, position Position, form paging.ValueForm) ([]domain.KeyValue, error) {
 	r := &Reader{input: io.NewSectionReader(input, position.offset, maxBlockBytes+8), version: version, form: form, offset: position.offset, checksum: position.checksum}
 	content, err := r.readBlock(1)
 	return content.objects, err

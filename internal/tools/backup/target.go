@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // Target is the destination of one backup.
@@ -24,7 +25,7 @@ type Target struct {
 }
 
 // WriteBackup saves source, which has stored values. The object changes only once the backup is complete, and only if that supersedes it.
-func (t Target) WriteBackup(ctx context.Context, manifest Manifest, source Pages) error {
+func (t Target) WriteBackup(ctx context.Context, manifest Manifest, source paging.Pages) error {
 	objectCount, isEmpty := 0, false
 	counted := func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range source {
@@ -68,7 +69,7 @@ func (t Target) findRefusalReason(input io.Reader, manifest Manifest, isEmpty bo
 	var reader *Reader
 	input, err := t.Key.Decrypt(input)
 	if err == nil {
-		reader, err = NewReader(input, StoredValues)
+		reader, err = NewReader(input, paging.StoredValues)
 	}
 	if err != nil {
 		return fmt.Sprintf("it is not a readable kshard backup (%v)", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // Writer streams a backup. It decodes and checks each block before it writes it, so it succeeds only if a restore
@@ -73,7 +74,7 @@ func (w *Writer) flushObjects() error {
 
 func (w *Writer) writeBlock(content *block) error {
 	w.buffer = codec.Append(append(w.buffer[:0], make([]byte, lengthBytes)...), content)
-	written, err := decodeFrame(w.buffer[lengthBytes:], formatVersion, StoredValues)
+	written, err := decodeFrame(w.buffer[lengthBytes:], formatVersion, paging.StoredValues)
 	if err == nil {
 		err = w.checker.checkObjects(written.objects)
 	}
@@ -93,7 +94,7 @@ func (w *Writer) writeBuffer() error {
 }
 
 // WritePages writes a complete backup of source, which has stored values, to output.
-func WritePages(output io.Writer, manifest Manifest, source Pages) error {
+func WritePages(output io.Writer, manifest Manifest, source paging.Pages) error {
 	writer, err := NewWriter(output, manifest)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 	pageBudgetBytes, minPageBytes, maxPageBytes = 32 << 20, 32 << 10, 1 << 20
 )
 
-// readFunction is transfer.Cluster.ReadChanges.
-type readFunction func(ctx context.Context, span keyspace.Span, after, through domain.Revision, maxBytes int) (transfer.ChangePage, error)
+// readFunction is clusterclient.Cluster.ReadChanges.
+type readFunction func(ctx context.Context, span keyspace.Span, after, through domain.Revision, maxBytes int) (clusterclient.ChangePage, error)
 
 // cursor has read the changes of span through reached. unmerged has those above collector.merged.
 type cursor struct {
@@ -81,7 +81,7 @@ func (c *collector) readPages(ctx context.Context, target domain.Revision) error
 	if len(c.cursors) == 0 {
 		return errors.New("the routing table is empty")
 	}
-	pageBytes, pages := min(max(pageBudgetBytes/len(c.cursors), minPageBytes), maxPageBytes), make([]transfer.ChangePage, len(c.cursors))
+	pageBytes, pages := min(max(pageBudgetBytes/len(c.cursors), minPageBytes), maxPageBytes), make([]clusterclient.ChangePage, len(c.cursors))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReadCount)
 	for index, cursor := range c.cursors {

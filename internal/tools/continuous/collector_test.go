@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 )
 
 // fakeShards answers each read with a random part of the span and of the revisions, as moves and page limits do.
@@ -25,7 +25,7 @@ type fakeShards struct {
 	hidden  wire.HiddenInterval
 }
 
-func (s *fakeShards) readChanges(_ context.Context, span keyspace.Span, after, through domain.Revision, maxBytes int) (page transfer.ChangePage, err error) {
+func (s *fakeShards) readChanges(_ context.Context, span keyspace.Span, after, through domain.Revision, maxBytes int) (page clusterclient.ChangePage, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if boundary := fmt.Sprint(s.random.IntN(30)); boundary > span.Start && span.ContainsKey(boundary) && s.random.IntN(4) == 0 {

@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/export"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 const (
@@ -140,14 +142,14 @@ func (m *maintainer) writeBase(ctx context.Context, last archive.Header) (byteCo
 	}
 	defer c.Close()
 	manifest := backup.Manifest{
-		ClusterID: last.ClusterID, KeyPrefix: c.GetState().KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time, Indexes: last.Indexes,
+		ClusterID: last.ClusterID, KeyPrefix: c.State.KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time, Indexes: last.Indexes,
 	}
 	objectCount, startTime := 0, time.Now()
 	err = m.Archive.WriteBase(ctx, last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) {
-		for page, err := range c.ReadSnapshot(ctx, manifest, manifest.StartTime, m.MaxBaseByteRate) {
+		for page, err := range export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate) {
 			for index := range page {
 				// The size is compared with that of segments, which have decoded values.
-				byteCount += int64(archive.GetByteCount(&page[index]) - len(page[index].Value) + backup.StoredValues.GetDecodedLength(&page[index]))
+				byteCount += int64(archive.GetByteCount(&page[index]) - len(page[index].Value) + paging.StoredValues.GetDecodedLength(&page[index]))
 			}
 			if objectCount += len(page); !yield(page, err) {
 				return
@@ -156,7 +158,7 @@ func (m *maintainer) writeBase(ctx context.Context, last archive.Header) (byteCo
 	})
 	if err == nil {
 		m.ReportMessage("saved a base of %d objects at revision %d in %.1f s", objectCount, manifest.Revision, time.Since(startTime).Seconds())
-		c.RecordBackup(ctx, manifest.StartTime, m.ReportMessage)
+		export.RecordBackup(ctx, c, manifest.StartTime, m.ReportMessage)
 	}
 	return byteCount, err
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 )
 
 // link is a segment without its changes.
@@ -33,7 +33,7 @@ func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
 				return err
 			}
 		}
-		if err := s.followChanges(ctx); !errors.Is(err, transfer.ErrHistoryGap) {
+		if err := s.followChanges(ctx); !errors.Is(err, clusterclient.ErrHistoryGap) {
 			return err
 		}
 		s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)

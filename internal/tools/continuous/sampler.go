@@ -9,12 +9,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 )
 
 // sampler dates the cluster's revisions. It is safe for concurrent use.
 type sampler struct {
-	cluster *transfer.Cluster
+	cluster *clusterclient.Cluster
 	// added signals a new mark, and is closed after the last one.
 	added chan struct{}
 	// readMutex orders the reads of the revision, so that marks ascend.
@@ -26,8 +26,8 @@ type sampler struct {
 	marks []archive.Mark
 }
 
-func newSampler(c *transfer.Cluster) *sampler {
-	return &sampler{cluster: c, state: c.GetState(), added: make(chan struct{}, 1)}
+func newSampler(c *clusterclient.Cluster) *sampler {
+	return &sampler{cluster: c, state: c.State, added: make(chan struct{}, 1)}
 }
 
 // addPastMarks dates the time without a writer, as far as the catalog knows it. It precedes run.

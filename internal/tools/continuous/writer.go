@@ -32,7 +32,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/export"
 )
 
 const (
@@ -50,7 +51,7 @@ var errOtherCluster = errors.New("the location has the continuous backup of anot
 type Options struct {
 	Archive archive.Archive
 	// Connect returns a new connection.
-	Connect func(context.Context) (*transfer.Cluster, error)
+	Connect func(context.Context) (*clusterclient.Cluster, error)
 	// Retention is how far back a restore must reach. BaseInterval is the longest time between two bases.
 	Retention, BaseInterval time.Duration
 	// MaxBaseByteRate is the MaxByteRate of each base.
@@ -84,7 +85,7 @@ func Run(ctx context.Context, options Options) error {
 type session struct {
 	Options
 	stopped  <-chan struct{}
-	cluster  *transfer.Cluster
+	cluster  *clusterclient.Cluster
 	sampler  *sampler
 	progress *progress
 	// The remaining fields belong to the publisher. last is the last published segment.
@@ -97,11 +98,11 @@ func (s *session) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.cluster.Close()
-	state := s.cluster.GetState()
+	state := s.cluster.State
 	if state.GetFormatVersion() < codec.Version6 {
 		return fmt.Errorf("a continuous backup needs format version %d; run `kshard finish-upgrade`", codec.Version6)
 	} else if state.IsIngesting {
-		return transfer.ErrIngesting
+		return export.ErrIngesting
 	}
 	isFollowing, err := s.waitForArchive(ctx)
 	if err != nil {
@@ -142,7 +143,7 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 			s.last.ArchiveID = rand.Uint64()>>11 | 1
 			return false, nil
 		}
-		state := s.cluster.GetState()
+		state := s.cluster.State
 		if head.ClusterID != state.ClusterID && !slices.Contains(state.FormerClusterIDs, head.ClusterID) {
 			return false, fmt.Errorf("%w, %x instead of %x; pass a new location", errOtherCluster, head.ClusterID, state.ClusterID)
 		}

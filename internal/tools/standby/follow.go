@@ -11,7 +11,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
 const (
@@ -62,7 +63,7 @@ func (f *follower) runSession(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	state := c.GetState()
+	state := c.State
 	record := state.GetStandby()
 	switch {
 	case state.GetFormatVersion() < codec.Version6:
@@ -88,8 +89,8 @@ func (f *follower) runSession(ctx context.Context) error {
 }
 
 // loadCluster replaces the cluster's data by the end of the archive, which must have archiveID unless that is zero.
-func (f *follower) loadCluster(ctx context.Context, c *transfer.Cluster, archiveID uint64) error {
-	if err := c.CheckEmpty(ctx); err != nil {
+func (f *follower) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) error {
+	if err := restore.CheckEmpty(ctx, c); err != nil {
 		return err
 	}
 	file, point, err := archive.Assembler{Archive: *f.Archive, ReportMessage: f.Reporter.ReportMessage}.AssembleFile(ctx)
@@ -100,7 +101,7 @@ func (f *follower) loadCluster(ctx context.Context, c *transfer.Cluster, archive
 	if archiveID != 0 && point.ArchiveID != archiveID {
 		return fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, point.ArchiveID)
 	}
-	loaded, err := c.LoadFile(ctx, file, f.MinRevision, f.Reporter)
+	loaded, err := restore.LoadFile(ctx, c, file, f.MinRevision, f.Reporter)
 	if loaded.ID != 0 && f.ingestID != 0 {
 		f.ingestID = loaded.ID
 	}

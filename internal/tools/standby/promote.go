@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
 const (
@@ -26,12 +27,12 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 		return archive.Point{}, err
 	}
 	defer c.Close()
-	record := c.GetState().GetStandby()
+	record := c.State.GetStandby()
 	if record == nil {
 		return archive.Point{}, errors.New("the cluster is no standby, or is still being loaded; nothing was changed")
 	}
 	r := newReplayer(options, c, *record)
-	clock, err := c.StartFloorClock(ctx, record.Limit.Ceiling, record.Limit.Time, options.MinRevision)
+	clock, err := restore.StartFloorClock(ctx, c, record.Limit.Ceiling, record.Limit.Time, options.MinRevision)
 	if err != nil {
 		return r.position, err
 	}

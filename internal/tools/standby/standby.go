@@ -22,7 +22,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
-	"github.com/rovana-cloud/kshard/internal/tools/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
+	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
 const pollInterval = 250 * time.Millisecond
@@ -35,16 +37,16 @@ type Options struct {
 	// Archive may be nil for Promote.
 	Archive *archive.Archive
 	// Connect returns a new connection to the standby.
-	Connect func(context.Context) (*transfer.Cluster, error)
-	// MinRevision is as for transfer.Cluster.Restore.
+	Connect func(context.Context) (*clusterclient.Cluster, error)
+	// MinRevision is as for restore.LoadCluster.
 	MinRevision domain.Revision
-	Reporter    transfer.Reporter
+	Reporter    paging.Reporter
 }
 
 // replayer stores the changes of an archive. It serves one goroutine.
 type replayer struct {
 	Options
-	ingest transfer.Ingest
+	ingest restore.Ingest
 	// record is the catalog's as of the last call.
 	record cluster.Standby
 	// position is how far this command knows the changes to be stored.
@@ -53,9 +55,9 @@ type replayer struct {
 	hasStoredPut bool
 }
 
-func newReplayer(options Options, c *transfer.Cluster, record cluster.Standby) *replayer {
+func newReplayer(options Options, c *clusterclient.Cluster, record cluster.Standby) *replayer {
 	return &replayer{
-		Options: options, ingest: transfer.Ingest{Cluster: c, ID: record.IngestID}, record: record,
+		Options: options, ingest: restore.Ingest{Cluster: c, ID: record.IngestID}, record: record,
 		position: archive.Point{ArchiveID: record.ArchiveID, ArchivePosition: record.Stored},
 	}
 }
@@ -104,7 +106,7 @@ func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) erro
 		if err := r.ingest.StoreChanges(ctx, batch.Changes); err != nil || !batch.IsComplete {
 			return err
 		}
-		r.ingest.Cluster.UpdateIndexes(ctx, r.position.Indexes, batch.Destination.Indexes, r.Reporter)
+		restore.UpdateIndexes(ctx, r.ingest.Cluster, r.position.Indexes, batch.Destination.Indexes, r.Reporter)
 		r.position = batch.Destination
 		return r.advanceRecord(ctx, destination, false)
 	})
