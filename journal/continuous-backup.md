@@ -59,7 +59,7 @@ So a follower first raises a limit in the catalog, which a promotion makes final
 
 ## Speed
 
-docs/continuous-backup.md has the setup. The host withheld 168 to 579 CPU-seconds in four of the six runs, so only the last pair counts, and no gain was measured by itself.
+The cluster had 12 shards on 20 cores, with its data in memory-backed files, and 1.5M objects. The host withheld 168 to 579 CPU-seconds in four of the six runs, so only the last pair counts, and no gain was measured by itself.
 
 | Step | Result |
 |---|---|
@@ -67,7 +67,7 @@ docs/continuous-backup.md has the setup. The host withheld 168 to 579 CPU-second
 | A restore, with parallel decoding and two calls for each shard | 17.7 s, which **misses the target by a factor of 2.2**. By its progress lines, the copy took about 10 s and the check 2 s. The merge, the moves and the verification took the rest. |
 
 The copy alone is at about 160,000 objects/s, while the command averages 3 of its 12 cores. It was not profiled. The first suspect is the one gateway
-that all calls pass. The check could also run inside the merge.
+that all calls pass. The check could also run inside the merge. [The profile](backup-speed.md) cleared the gateway.
 
 ## Wrong guesses
 

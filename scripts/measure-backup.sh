@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: measure-backup.sh PROGRAM DATA_DIRECTORY STEP...
-# Starts the source cluster in DATA_DIRECTORY, and runs the steps in order. docs/continuous-backup.md has the results.
+# Starts the source cluster in DATA_DIRECTORY, and runs the steps in order. docs/backup.md has the results.
 #   fill               creates the objects, once
 #   backup             times a backup
 #   continuous         starts a continuous backup to LOCATION, and waits for its base
@@ -14,6 +14,7 @@ shift 2
 client=(taskset -c "${GENERATOR_CPUS:-20-31}" "${CLIENT_PROGRAM:-$program}")
 bench=(taskset -c "${GENERATOR_CPUS:-20-31}" "${KSHARD_BENCH:-bin/kshard-bench}")
 source_flags=(--endpoints "127.0.0.1:23790,127.0.0.1:23791") target_flags=(--endpoints 127.0.0.1:23890)
+read -ra backup_flags <<<"${BACKUP_FLAGS:-}"
 dataset=(--objects "${OBJECTS:-2000000}")
 location="" backup_process=""
 TIMEFORMAT='%1R s, CPU %1U + %1S s'
@@ -50,7 +51,7 @@ sample_backup() {
 }
 
 repeat_backups() {
-  while [[ ! -e $directory/stop ]]; do time_command "backup under load" backup "$directory/file.backup" "${source_flags[@]}"; done
+  while [[ ! -e $directory/stop ]]; do time_command "backup under load" backup "$directory/file.backup" "${source_flags[@]}" "${backup_flags[@]}"; done
 }
 
 run_load() {
@@ -74,11 +75,11 @@ for step; do
     ;;
   backup)
     location=$directory/file.backup
-    time_command backup backup "$location" "${source_flags[@]}"
+    time_command backup backup "$location" "${source_flags[@]}" "${backup_flags[@]}"
     ;;
   continuous)
     location=${LOCATION:-$directory/archive}
-    "${client[@]}" backup "$location" --continuous "${source_flags[@]}" 2>"$directory/backup.log" &
+    "${client[@]}" backup "$location" --continuous "${source_flags[@]}" "${backup_flags[@]}" 2>"$directory/backup.log" &
     backup_process=$!
     until grep 'saved a base' "$directory/backup.log"; do kill -0 "$backup_process" && sleep 0.2 || exit; done
     ;;

@@ -20,7 +20,7 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
 		Short: "Save a running cluster to a file or to object storage",
-		Long: `Save every object of a running cluster, at one revision, to a compressed and checksummed file.
+		Long: `Save every object of a running cluster, at one revision, to a checksummed file.
 The file holds Secrets as the API servers stored them, and is private to its owner. With several
 endpoints, a gateway may fail meanwhile.
 
