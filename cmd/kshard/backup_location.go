@@ -78,7 +78,7 @@ func openBackup(command *cobra.Command, location string, key *encryption.Key, ta
 			return nil, openErr
 		}
 		if file, err = backup.OpenObject(command.Context(), opened.Store, key); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
-			file, _, err = archive.Assembler{Archive: opened, Target: target, ReportMessage: newTransferReporter(command).ReportMessage}.AssembleFile(command.Context())
+			file, _, err = archive.Assembler{Archive: opened, Target: target, Reporter: newTransferReporter(command)}.AssembleFile(command.Context())
 			return file, err
 		}
 	}

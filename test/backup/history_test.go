@@ -15,6 +15,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
@@ -159,7 +160,7 @@ func openArchive(t *testing.T, location, keyFlag string) (opened archive.Archive
 // assembleState returns what a restore to target would store, without the cost of a cluster.
 func assembleState(t *testing.T, source archive.Archive, target archive.Target) (state map[string]version, ttls map[string]time.Duration, revision int64) {
 	t.Helper()
-	file, point, err := archive.Assembler{Archive: source, Target: target, ReportMessage: func(string, ...any) {}}.AssembleFile(t.Context())
+	file, point, err := archive.Assembler{Archive: source, Target: target, Reporter: clustertest.SilentReporter{}}.AssembleFile(t.Context())
 	require.NoError(t, err)
 	defer file.Close()
 	state, ttls = map[string]version{}, map[string]time.Duration{}

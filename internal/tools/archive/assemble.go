@@ -12,13 +12,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 // Assembler computes the state at one revision.
 type Assembler struct {
 	Archive
-	Target        Target
-	ReportMessage func(format string, arguments ...any)
+	Target   Target
+	Reporter paging.Reporter
 	// runBytes replaces defaultRunBytes in tests.
 	runBytes int
 }
@@ -40,7 +41,7 @@ func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, Point, error
 			continue
 		}
 		if firstDamage != nil {
-			a.ReportMessage("warning: %v; using the earlier %s", err, base)
+			a.Reporter.ReportMessage("warning: %v; using the earlier %s", err, base)
 		}
 		var file *backup.File
 		var point Point
@@ -65,14 +66,16 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 	if err != nil {
 		return nil, start, err
 	}
-	changes := &sorter{key: a.Key, runBytes: cmp.Or(a.runBytes, defaultRunBytes)}
+	changes := newSorter(ctx, a.Key, cmp.Or(a.runBytes, defaultRunBytes))
 	defer changes.close()
-	a.ReportMessage("reading the changes after the base at %v", start)
-	earliest := start
+	a.Reporter.ReportMessage("reading the changes after the base at %v", start)
+	earliest, totals := start, paging.Totals{}
 	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, lastSequence, func(batch Batch) error {
 		if batch.Destination.Revision > earliest.Revision {
 			earliest = batch.Destination
 		}
+		totals.AddPage(batch.Changes)
+		a.Reporter.ReportProgress("reading the changes", totals)
 		return changes.addChanges(batch.Changes)
 	})
 	if a.Target.IsRepeatable && (logErr == nil || errors.Is(logErr, ErrGap)) {
@@ -89,43 +92,37 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 	defer reader.close()
 	if logErr != nil {
 		// The revision in the message is restorable only if the base is intact.
-		if err := mergeSources([]pageSource{reader.readPage}, func(domain.KeyValue) error { return nil }); err != nil {
+		if _, err := paging.CountPages(ctx, reader.readPages, a.Reporter, "checking the base"); err != nil {
 			return nil, point, err
 		}
 		return nil, point, logError{fmt.Errorf("%q: %w\nThe last state before that is %v. To restore it, pass --revision %d", a.Store, logErr, point, point.Revision)}
 	}
 	if a.Target.Revision > point.Revision {
-		a.ReportMessage("revision %d is inside a range delete; using revision %d", a.Target.Revision, point.Revision)
+		a.Reporter.ReportMessage("revision %d is inside a range delete; using revision %d", a.Target.Revision, point.Revision)
 	}
-	a.ReportMessage("assembling %v in a temporary file", point)
+	a.Reporter.ReportMessage("assembling %v in a temporary file", point)
 	file, err := backup.CreateTemporaryFile(a.Store.String(), a.Key, func(output io.Writer) error {
-		return a.Key.Encrypt(output, func(output io.Writer) error { return writeState(ctx, output, reader, changes, point) })
+		return a.Key.Encrypt(output, func(output io.Writer) error { return a.writeState(ctx, output, reader, changes, point) })
 	})
 	return file, point, err
 }
 
 // writeState merges base and changes into a backup of point.
-func writeState(ctx context.Context, output io.Writer, base *baseReader, changes *sorter, point Point) error {
+func (a Assembler) writeState(ctx context.Context, output io.Writer, base *baseReader, changes *sorter, point Point) error {
 	manifest := base.Manifest
 	manifest.Revision, manifest.Ceiling, manifest.StartTime, manifest.Indexes = point.Revision, point.Ceiling, point.Time, point.Indexes
-	writer, err := backup.NewWriter(output, manifest)
+	runs, err := changes.listSources()
 	if err != nil {
 		return err
 	}
 	// The deadlines of the result count from point.
-	shiftDeadlines := func(source pageSource, offset time.Duration) pageSource {
-		return func() ([]domain.KeyValue, error) {
-			page, err := source()
-			domain.ShiftDeadlines(page, offset)
-			return page, cmp.Or(context.Cause(ctx), err)
-		}
+	shiftDeadlines := func(source paging.Pages, offset time.Duration) paging.Pages {
+		return paging.ObservePages(source, func(page []domain.KeyValue) { domain.ShiftDeadlines(page, offset) })
 	}
-	sources := []pageSource{shiftDeadlines(base.readPage, base.Manifest.StartTime.Sub(point.Time))}
-	for _, source := range changes.listSources() {
-		sources = append(sources, shiftDeadlines(source, -time.Duration(point.Time.UnixNano())))
+	sources := []paging.Pages{shiftDeadlines(base.readPages, base.Manifest.StartTime.Sub(point.Time))}
+	for _, run := range runs {
+		sources = append(sources, shiftDeadlines(run, -time.Duration(point.Time.UnixNano())))
 	}
-	if err := mergeSources(sources, writer.AddObject); err != nil {
-		return err
-	}
-	return writer.Finish()
+	merged := paging.PrefetchPages(ctx, func(ctx context.Context) paging.Pages { return mergeSources(ctx, sources) })
+	return backup.WritePages(output, manifest, paging.ReportPages(ctx, merged, &paging.Totals{}, a.Reporter, "assembling"))
 }

@@ -99,16 +99,18 @@ func (r *baseReader) convertError(err error) error {
 	return fmt.Errorf("object %s: %w", r.base, err)
 }
 
-// readPage returns nil after the last page of an intact base.
-func (r *baseReader) readPage() (page []domain.KeyValue, err error) {
-	for len(page) == 0 {
-		if page, err = r.ReadObjects(); errors.Is(err, io.EOF) {
-			return nil, nil
+// readPages is a paging.Pages. It ends without an error only if the base is intact.
+func (r *baseReader) readPages(yield func([]domain.KeyValue, error) bool) {
+	for {
+		if page, err := r.ReadObjects(); errors.Is(err, io.EOF) {
+			return
 		} else if err != nil {
-			return nil, r.convertError(err)
+			yield(nil, r.convertError(err))
+			return
+		} else if !yield(page, nil) {
+			return
 		}
 	}
-	return page, nil
 }
 
 // CheckBase reads the manifest of base, and returns its Point if its segment or the next one confirms it.

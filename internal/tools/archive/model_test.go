@@ -14,7 +14,9 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
@@ -75,7 +77,7 @@ func (m *model) addChanges(after, through domain.Revision) []domain.KeyValue {
 	for revision := after + 1; revision <= through; revision += domain.Revision(1 + m.random.IntN(2)) {
 		change := domain.KeyValue{Key: fmt.Sprint("key-", m.random.IntN(20)), ModRevision: revision}
 		if m.random.IntN(4) > 0 {
-			change.Value, change.CreateRevision, change.Version = bytes.Repeat([]byte{byte(revision)}, 50), revision, 1
+			change.Value, change.CreateRevision, change.Version = payload.EncodeWithChecksum(change.Key, bytes.Repeat([]byte{byte(revision)}, 50)), revision, 1
 		}
 		if change.IsLive() && m.random.IntN(3) == 0 {
 			change.Deadline = time.Duration(getModelTime(revision + 1000).UnixNano())
@@ -121,9 +123,7 @@ func (m *model) addSegments(count int) {
 func (m *model) addBase() {
 	mark := m.last.GetLastMark()
 	manifest := backup.Manifest{ClusterID: m.last.ClusterID, Revision: mark.Revision, Ceiling: m.last.Ceiling, StartTime: mark.Time, Indexes: m.last.Indexes}
-	objects := m.getState(mark)
-	paging.EncodeValues(objects)
-	require.NoError(m.t, m.WriteBase(m.t.Context(), m.last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) { yield(objects, nil) }))
+	require.NoError(m.t, m.WriteBase(m.t.Context(), m.last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) { yield(m.getState(mark), nil) }))
 	m.bases = append(m.bases, Base{m.last.Sequence, mark})
 }
 
@@ -143,13 +143,13 @@ func (m *model) getState(mark Mark) []domain.KeyValue {
 
 // restoreState compares the assembled file with the model at the file's revision.
 func (m *model) restoreState(target Target) (domain.Revision, error) {
-	file, point, err := Assembler{Archive: m.Archive, Target: target, ReportMessage: func(string, ...any) {}, runBytes: 1000}.AssembleFile(m.t.Context())
+	file, point, err := Assembler{Archive: m.Archive, Target: target, Reporter: clustertest.SilentReporter{}, runBytes: 1000}.AssembleFile(m.t.Context())
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
 	var objects []domain.KeyValue
-	for page, err := range file.ReadPages(paging.DecodedValues) {
+	for page, err := range file.ReadPages(paging.StoredValues) {
 		require.NoError(m.t, err)
 		objects = append(objects, page...)
 	}

@@ -22,7 +22,7 @@ import (
 
 // The plaintext of a segment is segmentSignature, a zstd frame with the encoded Segment, and the SHA-256 of both.
 const (
-	segmentSignature = "kshard changes 1\n"
+	segmentSignature = "kshard changes 2\n"
 	// TargetSegmentBytes is the size of keys and values at which a writer must end a segment.
 	TargetSegmentBytes = 64 << 20
 	// maxSegmentBytes bounds the memory that a damaged segment can claim.
@@ -69,7 +69,7 @@ type Header struct {
 // Segment is one element of the log.
 type Segment struct {
 	Header
-	// Changes ascend by revision. A Value is as clients see it, and a Deadline is a wall time in nanoseconds since 1970.
+	// Changes ascend by revision. A Value is in the stored form, and a Deadline is a wall time in nanoseconds since 1970.
 	Changes []domain.KeyValue
 	// Digest covers the plaintext. It is not encoded.
 	Digest []byte
@@ -152,7 +152,12 @@ func encodeSegment(segment *Segment, key *encryption.Key) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext := encoder.EncodeAll(codec.Append(make([]byte, 0, CountBytes(segment.Changes)), segment), []byte(segmentSignature))
+	const headerBytes = 1 << 10
+	encoded, err := codec.AppendInVersion(make([]byte, 0, headerBytes+CountBytes(segment.Changes)), codec.Version6, segment)
+	if err != nil {
+		return nil, err
+	}
+	plaintext := encoder.EncodeAll(encoded, append(make([]byte, 0, len(encoded)), segmentSignature...))
 	digest := sha256.Sum256(plaintext)
 	segment.Digest = digest[:]
 	var data bytes.Buffer

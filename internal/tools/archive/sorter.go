@@ -1,14 +1,15 @@
 package archive
 
 import (
-	"bytes"
+	"cmp"
 	"container/heap"
+	"context"
 	"io"
-	"maps"
+	"iter"
 	"os"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,93 +19,95 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
-// defaultRunBytes bounds the changes that a sorter keeps in memory. A merge holds one of runBlockCount blocks of each run.
-const defaultRunBytes, runBlockCount = 256 << 20, 256
+const (
+	// defaultRunBytes is the size of the changes that become one sorted run. maxWriteCount runs are written at once.
+	defaultRunBytes, maxWriteCount = 128 << 20, 2
+	// A run has at most runBlockCount blocks, of which a merge holds three.
+	runBlockCount = 512
+	// mergePageBytes is the size at which a page of a merge ends.
+	mergePageBytes = 1 << 20
+)
 
-// pageSource returns the next page in key order, and nil after the last one.
-type pageSource func() ([]domain.KeyValue, error)
-
-// sorter is an external sort that keeps the last change of each key.
+// sorter is an external sort that keeps the last change of each key. It serves one goroutine.
 type sorter struct {
 	key      *encryption.Key
 	runBytes int
-	latest   map[string]domain.KeyValue
-	// byteCount is the size of latest.
+	// unsorted are the changes of the next run, and byteCount is their size.
+	unsorted  []domain.KeyValue
 	byteCount int
-	// file holds the runs, oldest first, as sequences of encoded segments. It is nil until the first one.
+	// file holds the blocks of all runs, as encoded segments. It is nil until the first run.
 	file      *os.File
-	fileBytes int64
-	runs      [][]*io.SectionReader
+	fileBytes atomic.Int64
+	// runs are in revision order. Their blocks belong to writers until those have finished.
+	runs    []*[]*io.SectionReader
+	writers *errgroup.Group
+	// writeContext ends when a writer fails.
+	writeContext context.Context
+}
+
+func newSorter(ctx context.Context, key *encryption.Key, runBytes int) *sorter {
+	s := &sorter{key: key, runBytes: runBytes}
+	s.writers, s.writeContext = errgroup.WithContext(ctx)
+	s.writers.SetLimit(maxWriteCount)
+	return s
 }
 
 func (s *sorter) close() {
-	if s.file != nil {
+	if _ = s.writers.Wait(); s.file != nil { // listSources reports the error.
 		_ = s.file.Close()
 	}
 }
 
-// addChanges must be called in revision order. It retains no memory of changes.
-func (s *sorter) addChanges(changes []domain.KeyValue) error {
-	if s.latest == nil {
-		s.latest = map[string]domain.KeyValue{}
-	}
-	for _, change := range changes {
-		if previous, isKnown := s.latest[change.Key]; isKnown {
-			s.byteCount, change.Key = s.byteCount-GetByteCount(&previous), previous.Key
-		} else {
-			change.Key = strings.Clone(change.Key)
-		}
-		change.Value = bytes.Clone(change.Value)
-		s.latest[change.Key], s.byteCount = change, s.byteCount+GetByteCount(&change)
-	}
-	if s.byteCount < s.runBytes {
+// addChanges must be called in revision order. It retains the values of changes.
+func (s *sorter) addChanges(changes []domain.KeyValue) (err error) {
+	s.unsorted = append(s.unsorted, changes...)
+	if s.byteCount += CountBytes(changes); s.byteCount < s.runBytes {
 		return nil
 	}
-	return s.writeRun()
-}
-
-// takeSortedChanges converts the values to the stored form, which a base has.
-func (s *sorter) takeSortedChanges() []domain.KeyValue {
-	const chunkLength = 4096
-	sorted := slices.SortedFunc(maps.Values(s.latest), func(a, b domain.KeyValue) int { return strings.Compare(a.Key, b.Key) })
-	s.latest, s.byteCount = nil, 0
-	var encoders sync.WaitGroup
-	for chunk := range slices.Chunk(sorted, chunkLength) {
-		encoders.Go(func() { paging.EncodeValues(chunk) })
-	}
-	encoders.Wait()
-	return sorted
-}
-
-func (s *sorter) writeRun() (err error) {
 	if s.file == nil {
 		if s.file, err = backup.CreateUnlinkedFile(); err != nil {
 			return err
 		}
 	}
-	var blocks []*[]byte
+	unsorted, run := s.unsorted, new([]*io.SectionReader)
+	s.unsorted, s.byteCount, s.runs = make([]domain.KeyValue, 0, len(unsorted)), 0, append(s.runs, run)
+	s.writers.Go(func() (err error) {
+		*run, err = s.writeRun(sortChanges(unsorted))
+		return err
+	})
+	return context.Cause(s.writeContext)
+}
+
+// sortChanges returns the last change of each key, in key order.
+func sortChanges(changes []domain.KeyValue) []domain.KeyValue {
+	slices.SortFunc(changes, func(a, b domain.KeyValue) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), cmp.Compare(b.ModRevision, a.ModRevision))
+	})
+	return slices.CompactFunc(changes, func(a, b domain.KeyValue) bool { return a.Key == b.Key })
+}
+
+// writeRun is safe for concurrent use.
+func (s *sorter) writeRun(sorted []domain.KeyValue) ([]*io.SectionReader, error) {
+	var pages [][]domain.KeyValue
+	for len(sorted) > 0 {
+		count := CountPrefix(sorted, s.runBytes/runBlockCount)
+		pages, sorted = append(pages, sorted[:count]), sorted[count:]
+	}
+	blocks := make([]*io.SectionReader, len(pages))
 	var encoders errgroup.Group
-	for rest := s.takeSortedChanges(); len(rest) > 0; {
-		count := CountPrefix(rest, s.runBytes/runBlockCount)
-		block, segment := new([]byte), &Segment{Changes: rest[:count]}
-		blocks, rest = append(blocks, block), rest[count:]
-		encoders.Go(func() (err error) {
-			*block, err = encodeSegment(segment, s.key)
+	encoders.SetLimit(maxCodingCount)
+	for index, page := range pages {
+		encoders.Go(func() error {
+			data, err := encodeSegment(&Segment{Changes: page}, s.key)
+			if err == nil {
+				offset := s.fileBytes.Add(int64(len(data))) - int64(len(data))
+				blocks[index] = io.NewSectionReader(s.file, offset, int64(len(data)))
+				_, err = s.file.WriteAt(data, offset)
+			}
 			return err
 		})
 	}
-	if err := encoders.Wait(); err != nil {
-		return err
-	}
-	var run []*io.SectionReader
-	for _, block := range blocks {
-		if _, err := s.file.Write(*block); err != nil {
-			return err
-		}
-		run, s.fileBytes = append(run, io.NewSectionReader(s.file, s.fileBytes, int64(len(*block)))), s.fileBytes+int64(len(*block))
-	}
-	s.runs = append(s.runs, run)
-	return nil
+	return blocks, encoders.Wait()
 }
 
 // CountPrefix returns the length of the shortest non-empty prefix of versions that has byteCount bytes, or else of all.
@@ -116,36 +119,48 @@ func CountPrefix(versions []domain.KeyValue, byteCount int) (count int) {
 }
 
 // listSources ends the input, and returns the runs, oldest first.
-func (s *sorter) listSources() (sources []pageSource) {
+func (s *sorter) listSources() (sources []paging.Pages, err error) {
+	remainder := sortChanges(s.unsorted)
+	if err := s.writers.Wait(); err != nil {
+		return nil, err
+	}
 	for _, run := range s.runs {
-		sources = append(sources, func() ([]domain.KeyValue, error) {
-			if len(run) == 0 {
-				return nil, nil
+		sources = append(sources, func(yield func([]domain.KeyValue, error) bool) {
+			for _, block := range *run {
+				if !yield(s.readBlock(block)) {
+					return
+				}
 			}
-			data := make([]byte, run[0].Size())
-			if _, err := run[0].ReadAt(data, 0); err != nil {
-				return nil, err
-			}
-			run = run[1:]
-			segment, err := decodeSegment(data, s.key)
-			if err != nil {
-				return nil, err
-			}
-			return segment.Changes, nil
 		})
 	}
-	remainder := s.takeSortedChanges()
-	return append(sources, func() (page []domain.KeyValue, _ error) {
-		page, remainder = remainder, nil
-		return page, nil
-	})
+	return append(sources, func(yield func([]domain.KeyValue, error) bool) { yield(remainder, nil) }), nil
+}
+
+func (s *sorter) readBlock(block *io.SectionReader) ([]domain.KeyValue, error) {
+	data := make([]byte, block.Size())
+	if _, err := block.ReadAt(data, 0); err != nil {
+		return nil, err
+	}
+	segment, err := decodeSegment(data, s.key)
+	if err != nil {
+		return nil, err
+	}
+	return segment.Changes, nil
 }
 
 // mergeCursor is the unread part of a source. A source with a higher rank has later changes.
 type mergeCursor struct {
-	source pageSource
-	page   []domain.KeyValue
-	rank   int
+	readPage func() ([]domain.KeyValue, error, bool)
+	page     []domain.KeyValue
+	rank     int
+}
+
+// fillPage leaves page empty only at the end of the source.
+func (c *mergeCursor) fillPage() (err error) {
+	for hasMore := true; len(c.page) == 0 && hasMore && err == nil; {
+		c.page, err, hasMore = c.readPage()
+	}
+	return err
 }
 
 type mergeHeap []*mergeCursor
@@ -162,34 +177,42 @@ func (h *mergeHeap) Pop() any {
 	return nil
 }
 
-// mergeSources passes each key's version from the last of sources that has it to visit, in key order, unless that is a tombstone.
-func mergeSources(sources []pageSource, visit func(domain.KeyValue) error) (err error) {
-	var cursors mergeHeap
-	for rank, source := range sources {
-		page, err := source()
-		if err != nil {
-			return err
-		} else if len(page) > 0 {
-			heap.Push(&cursors, &mergeCursor{source, page, rank})
-		}
-	}
-	for lastKey := ""; len(cursors) > 0; {
-		cursor := cursors[0]
-		if version := cursor.page[0]; version.Key != lastKey {
-			if lastKey = version.Key; version.IsLive() {
-				err = visit(version)
+// mergeSources yields each key's version from the last of sources that has it, in key order, unless that is a tombstone.
+// Each source runs in its own goroutine.
+func mergeSources(ctx context.Context, sources []paging.Pages) paging.Pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		var cursors mergeHeap
+		for rank, source := range sources {
+			readPage, stop := iter.Pull2(paging.PrefetchPages(ctx, func(context.Context) paging.Pages { return source }))
+			defer stop()
+			cursor := &mergeCursor{readPage: readPage, rank: rank}
+			if err := cursor.fillPage(); err != nil {
+				yield(nil, err)
+				return
+			} else if len(cursor.page) > 0 {
+				heap.Push(&cursors, cursor)
 			}
 		}
-		if cursor.page = cursor.page[1:]; len(cursor.page) == 0 && err == nil {
-			cursor.page, err = cursor.source()
-		}
-		if err != nil {
-			return err
-		} else if len(cursor.page) == 0 {
-			heap.Pop(&cursors)
-		} else {
-			heap.Fix(&cursors, 0)
+		var page []domain.KeyValue
+		var err error
+		for lastKey := ""; len(cursors) > 0; page = make([]domain.KeyValue, 0, len(page)) {
+			for byteCount := 0; len(cursors) > 0 && byteCount < mergePageBytes && err == nil; {
+				cursor := cursors[0]
+				if version := &cursor.page[0]; version.Key != lastKey {
+					if lastKey = version.Key; version.IsLive() {
+						page, byteCount = append(page, *version), byteCount+GetByteCount(version)
+					}
+				}
+				cursor.page = cursor.page[1:]
+				if err = cursor.fillPage(); len(cursor.page) == 0 {
+					heap.Pop(&cursors)
+				} else {
+					heap.Fix(&cursors, 0)
+				}
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
 		}
 	}
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
@@ -41,13 +40,6 @@ func NewWriter(output io.Writer, manifest Manifest) (*Writer, error) {
 // form and must not change before Finish. Its Deadline is the remaining TTL, or zero.
 func (w *Writer) AddObject(object domain.KeyValue) error {
 	const maxMetadataBytes = 7 * binary.MaxVarintLen64
-	if len(object.Value) == 0 || payload.LacksChecksum(object.Value) {
-		value, err := payload.AppendDecoded(nil, object.Value)
-		if err != nil {
-			return fmt.Errorf("key %q: %w", object.Key, err)
-		}
-		object.Value = payload.EncodeWithChecksum(object.Key, value)
-	}
 	w.pending = append(w.pending, object)
 	if w.pendingBytes += len(object.Key) + len(object.Value) + maxMetadataBytes; w.pendingBytes < targetBlockBytes {
 		return nil
@@ -66,6 +58,9 @@ func (w *Writer) Finish() error {
 func (w *Writer) flushObjects() error {
 	if len(w.pending) == 0 {
 		return nil
+	}
+	if err := paging.AddChecksums(w.pending); err != nil {
+		return err
 	}
 	content := &block{kind: kindObjects, objects: w.pending}
 	w.pending, w.pendingBytes = w.pending[:0], 0

@@ -20,7 +20,7 @@ var ErrHistoryGap = errors.New("the cluster no longer has the changes")
 
 // ChangePage is the result of ReadChanges.
 type ChangePage struct {
-	// Changes ascend by revision, and are complete through Through. A Deadline is a wall time in nanoseconds since 1970.
+	// Changes ascend by revision, and are complete through Through. They have stored values, and a Deadline is a wall time in nanoseconds since 1970.
 	Changes []domain.KeyValue
 	Through domain.Revision
 	// NextKey, unless empty, starts the part of the span that the page does not cover.
@@ -43,7 +43,7 @@ func (c *Cluster) ReadChanges(ctx context.Context, span keyspace.Span, after, th
 		return ChangePage{}, ErrHistoryGap
 	}
 	domain.ShiftDeadlines(reply.KeyValues, time.Duration(time.Now().UnixNano()))
-	return ChangePage{Changes: reply.KeyValues, Through: reply.Revision, NextKey: reply.NextKey, Hidden: reply.Hidden}, paging.DecodeValues(reply.KeyValues)
+	return ChangePage{Changes: reply.KeyValues, Through: reply.Revision, NextKey: reply.NextKey, Hidden: reply.Hidden}, cmp.Or(paging.AddChecksums(reply.KeyValues), paging.VerifyValues(reply.KeyValues))
 }
 
 // ReportBackup stores the progress of a continuous backup in the catalog.

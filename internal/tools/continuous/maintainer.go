@@ -13,7 +13,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/export"
-	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 const (
@@ -147,11 +146,7 @@ func (m *maintainer) writeBase(ctx context.Context, last archive.Header) (byteCo
 	objectCount, startTime := 0, time.Now()
 	err = m.Archive.WriteBase(ctx, last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) {
 		for page, err := range export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate) {
-			for index := range page {
-				// The size is compared with that of segments, which have decoded values.
-				byteCount += int64(archive.GetByteCount(&page[index]) - len(page[index].Value) + paging.StoredValues.GetDecodedLength(&page[index]))
-			}
-			if objectCount += len(page); !yield(page, err) {
+			if objectCount, byteCount = objectCount+len(page), byteCount+int64(archive.CountBytes(page)); !yield(page, err) {
 				return
 			}
 		}

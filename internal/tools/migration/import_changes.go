@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/etcdclient"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 func (i *importer) readSourceRevision(ctx context.Context) (domain.Revision, error) {
@@ -56,7 +57,7 @@ func (i *importer) storeChanges(ctx context.Context) error {
 	if err := i.prepareVersions(ctx, stored); err != nil {
 		return err
 	}
-	if err := i.ingest.StoreChanges(ctx, stored); err != nil {
+	if err := i.ingest.StoreChanges(ctx, stored, paging.DecodedValues); err != nil {
 		return err
 	}
 	// A watch must expire rather than skip a merged event.

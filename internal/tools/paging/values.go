@@ -39,21 +39,6 @@ func DecodeValues(page []domain.KeyValue) (err error) {
 	return nil
 }
 
-// VerifyValues checks StoredValues without decompression.
-func VerifyValues(page []domain.KeyValue) error {
-	for index := range page {
-		object := &page[index]
-		_, err := payload.GetDecodedLength(object.Value)
-		if len(object.Value) == 0 || payload.LacksChecksum(object.Value) || !payload.IsIntact(object.Key, object.Value) {
-			err = cmp.Or(err, payload.ErrAltered)
-		}
-		if err != nil {
-			return fmt.Errorf("key %q: %w", object.Key, err)
-		}
-	}
-	return nil
-}
-
 // GetDecodedLength returns the length that clients see of a value in form f. It is zero for a malformed one, which a Reader and a Writer refuse.
 func (f ValueForm) GetDecodedLength(object *domain.KeyValue) int {
 	if f == DecodedValues {
@@ -61,4 +46,37 @@ func (f ValueForm) GetDecodedLength(object *domain.KeyValue) int {
 	}
 	length, _ := payload.GetDecodedLength(object.Value)
 	return length
+}
+
+// VerifyValues checks the StoredValues of the live versions of page without decompression. Each must have a checksum.
+func VerifyValues(page []domain.KeyValue) error {
+	for index := range page {
+		if version := &page[index]; version.IsLive() {
+			_, err := payload.GetDecodedLength(version.Value)
+			if lacksChecksum(version) || !payload.IsIntact(version.Key, version.Value) {
+				err = cmp.Or(err, payload.ErrAltered)
+			}
+			if err != nil {
+				return fmt.Errorf("key %q: %w", version.Key, err)
+			}
+		}
+	}
+	return nil
+}
+
+// AddChecksums gives a checksum to those StoredValues of page that an earlier format has written without one.
+func AddChecksums(page []domain.KeyValue) error {
+	for index := range page {
+		if version := page[index : index+1]; lacksChecksum(&version[0]) {
+			if err := DecodeValues(version); err != nil {
+				return err
+			}
+			EncodeValues(version)
+		}
+	}
+	return nil
+}
+
+func lacksChecksum(version *domain.KeyValue) bool {
+	return len(version.Value) == 0 || payload.LacksChecksum(version.Value)
 }

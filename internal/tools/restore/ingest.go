@@ -48,7 +48,7 @@ func (i Ingest) storeVersions(ctx context.Context, versions []domain.KeyValue, f
 }
 
 // StoreChanges stores the changes of each key in their order, and those of different keys concurrently. It may be repeated.
-func (i Ingest) StoreChanges(ctx context.Context, changes []domain.KeyValue) error {
+func (i Ingest) StoreChanges(ctx context.Context, changes []domain.KeyValue, form paging.ValueForm) error {
 	const minLaneLength = 256
 	lanes := make([][]domain.KeyValue, min(len(changes)/minLaneLength+1, clusterclient.MaxCallCount))
 	for _, change := range changes {
@@ -57,7 +57,7 @@ func (i Ingest) StoreChanges(ctx context.Context, changes []domain.KeyValue) err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range lanes {
-		group.Go(func() error { return i.storeVersions(ctx, lane, paging.DecodedValues) })
+		group.Go(func() error { return i.storeVersions(ctx, lane, form) })
 	}
 	return group.Wait()
 }

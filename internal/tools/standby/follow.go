@@ -93,7 +93,7 @@ func (f *follower) loadCluster(ctx context.Context, c *clusterclient.Cluster, ar
 	if err := restore.CheckEmpty(ctx, c); err != nil {
 		return err
 	}
-	file, point, err := archive.Assembler{Archive: *f.Archive, ReportMessage: f.Reporter.ReportMessage}.AssembleFile(ctx)
+	file, point, err := archive.Assembler{Archive: *f.Archive, Reporter: f.Reporter}.AssembleFile(ctx)
 	if err != nil {
 		return err
 	}

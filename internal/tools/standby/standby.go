@@ -103,7 +103,7 @@ func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) erro
 		}
 		r.hasStoredPut = r.hasStoredPut || slices.ContainsFunc(batch.Changes, func(change domain.KeyValue) bool { return change.IsLive() })
 		domain.ShiftDeadlines(batch.Changes, -time.Duration(time.Now().UnixNano()))
-		if err := r.ingest.StoreChanges(ctx, batch.Changes); err != nil || !batch.IsComplete {
+		if err := r.ingest.StoreChanges(ctx, batch.Changes, paging.StoredValues); err != nil || !batch.IsComplete {
 			return err
 		}
 		restore.UpdateIndexes(ctx, r.ingest.Cluster, r.position.Indexes, batch.Destination.Indexes, r.Reporter)
