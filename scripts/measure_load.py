@@ -36,11 +36,15 @@ SCENARIO_FLAGS = {
     "list": ["--list-type", "pods", "--list-page-size", "5000"],
     "move": [],
     "cold-start": [],
+    "kill": [],
+    "pause": [],
 }
 # The move of events starts at this second of the load, and that of leases after it.
 MOVE_START_SECOND = 10
 # In a cold start, the nodes stop and start this many seconds before the load.
 STOP_LEAD_SECONDS, START_LEAD_SECONDS = 12, 2
+# The node that leads the pods is killed or paused at the first of these seconds of the load, and returns at the second.
+FAULT_SECOND, RETURN_SECOND = 12, 22
 SLO_MILLISECONDS = {"read": 25, "write": 50, "write_to_watcher": 50}
 POINT_OPERATIONS = {"read": "read", "write": "write", "write_to_watcher": "watcher"}
 # The memory that the nodes, their files and the generator use for each object of the dataset.
@@ -215,14 +219,32 @@ def print_moves(report: Report, data_directory: Path) -> None:
             )
 
 
+def find_slow_seconds(report: Report) -> set[int]:
+    """Returns the seconds of the load that have a failed request or miss the SLO."""
+    seconds = range(int(report["measured_seconds"]))
+    slow_seconds = {entry["second"] for entry in report["timeline"] if entry["errors"]}
+    for operation, limit in SLO_MILLISECONDS.items():
+        counts = count_latencies(report, operation)
+        slow_seconds |= {second for second in seconds if not 0 < compute_p99(counts[second]) <= limit}
+    return slow_seconds
+
+
+def print_fault(report: Report) -> None:
+    """Prints the longest read and write while the node is absent, and each later second that misses the SLO."""
+    entries = [entry for entry in report["timeline"] if FAULT_SECOND <= entry["second"] < RETURN_SECOND]
+    read, write = (max(row["max_ms"] for row in entries if row["operation"] == name) for name in ("read", "write"))
+    absent, returned = range(FAULT_SECOND + 1, RETURN_SECOND), range(RETURN_SECOND, int(report["measured_seconds"]))
+    print(f"  fault   longest read {read:.0f}, write {write:.0f}")
+    for name, seconds in (("absent", absent), ("back", returned)):
+        slow_seconds = sorted(find_slow_seconds(report).intersection(seconds))
+        print(f"  {name:7} {format_window(report, seconds)}; seconds outside the SLO {slow_seconds}")
+
+
 def print_cold_start(report: Report) -> None:
     """Prints times from the start of the nodes. "Within the SLO" needs 3 consecutive seconds."""
     seconds = range(int(report["measured_seconds"]))
     failed_seconds = {entry["second"] for entry in report["timeline"] if entry["errors"]}
-    slow_seconds = set(failed_seconds)
-    for operation, limit in SLO_MILLISECONDS.items():
-        counts = count_latencies(report, operation)
-        slow_seconds |= {second for second in seconds if not 0 < compute_p99(counts[second]) <= limit}
+    slow_seconds = find_slow_seconds(report)
     recovery = next((first for first in seconds[:-2] if slow_seconds.isdisjoint(range(first, first + 3))), None)
     failures = (
         f"the last failure after {START_LEAD_SECONDS + max(failed_seconds) + 1} s" if failed_seconds else "no failure"
@@ -247,6 +269,7 @@ class Cluster:
         self.options, self.data_directory = options, data_directory
         self.endpoints = ",".join(f"127.0.0.1:{options.port + index}" for index in range(options.gateways))
         self.generator = ["taskset", "-c", options.generator_cpus, options.generator]
+        self.restarted_nodes: list[subprocess.Popen[bytes]] = []
         self.dataset_flags = ["--objects", str(options.objects), "--pod-fraction", str(options.pod_fraction)]
 
     def run_admin_command(self, *arguments: str) -> str:
@@ -260,8 +283,9 @@ class Cluster:
         self.process = subprocess.Popen(command + options.server_flags, stdout=subprocess.DEVNULL)
 
     def stop_nodes(self) -> None:
-        self.process.terminate()
-        self.process.wait()
+        for process in (self.process, *self.restarted_nodes):
+            process.terminate()
+            process.wait()
 
     @contextlib.contextmanager
     def run_nodes(self) -> Iterator[None]:
@@ -291,6 +315,23 @@ class Cluster:
             destination = min((len(nodes[shard] & nodes[source]), shard) for shard in empty_shards)[1]
             empty_shards.remove(destination)
             self.run_admin_command("move", name, "--to", str(destination))
+
+    def interrupt_leader(self, scenario: str, load_time: float) -> None:
+        """Kills or pauses the node that leads the pods, early enough in FAULT_SECOND for a failover within it."""
+        time.sleep(load_time + FAULT_SECOND - 2 - time.time())
+        status = json.loads(self.run_admin_command("status", "--output", "json"))
+        shard_id = next(row["shards"][0] for row in status["types"] if row["name"] == "pods")
+        leader = next(shard["leader"] for shard in status["shards"] if shard["id"] == shard_id)
+        node = next(node for node in status["nodes"] if node["id"] == leader)
+        time.sleep(load_time + FAULT_SECOND + 0.3 - time.time())
+        os.kill(node["pid"], signal.SIGKILL if scenario == "kill" else signal.SIGSTOP)
+        time.sleep(RETURN_SECOND - FAULT_SECOND)
+        if scenario == "pause":
+            os.kill(node["pid"], signal.SIGCONT)
+            return
+        with Path(node["data_dir"]).with_name("node.log").open("a") as log:
+            command = ["taskset", "-c", self.options.server_cpus, *node["command"]]
+            self.restarted_nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
 
     def split_pods(self) -> None:
         description = subprocess.check_output([*self.generator, "describe", "pods", *self.dataset_flags], text=True)
@@ -335,6 +376,8 @@ class Cluster:
                         companion = subprocess.Popen(options.during, shell=True, env=os.environ | variables)
                     if scenario == "move":
                         action = executor.submit(self.move_busy_types, status)
+                    if scenario in ("kill", "pause"):
+                        action = executor.submit(self.interrupt_leader, scenario, log_path.stat().st_mtime)
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
         if action:
             action.result()
@@ -347,6 +390,8 @@ class Cluster:
             print_moves(json.loads(report), self.data_directory)
             if scenario == "cold-start":
                 print_cold_start(json.loads(report))
+            if scenario in ("kill", "pause"):
+                print_fault(json.loads(report))
         return process.returncode
 
 
