@@ -64,7 +64,7 @@ func (t *logTruncator) flushThrough(index uint64) {
 		if durableIndex, err = d.ReadDurableIndex(); err != nil || durableIndex >= index {
 			return err
 		}
-		return d.DB.Flush()
+		return d.DB.FlushAtPace()
 	}, func(err error) {
 		t.isFlushing = false
 		if err == nil && t.core.database == d {

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
@@ -24,6 +25,7 @@ type logWriter struct {
 	loop      *eventloop.Loop
 	directory string
 	log       *wal.Log
+	pacer     *engine.Pacer
 	// lsn is the disk's own. The writer raises its Sequence.
 	lsn          *witness.DurableLSN
 	CopyDetector copyDetector
@@ -129,7 +131,7 @@ func (w *logWriter) startWrite() {
 	var err error
 	renameMarker := w.CopyDetector.prepareRename(record.Sequence)
 	w.loop.RunInBackground(func() {
-		err = log.Write(batch)
+		w.pacer.RunLogWrite(byteCount, func() { err = log.Write(batch) })
 		if err == nil {
 			err = renameMarker()
 		}

@@ -69,7 +69,7 @@ func NewStore(loop *eventloop.Loop, options Options, lsn *witness.DurableLSN, fa
 		Files: Files{options.FS, options.Directory, loop.Logger}, Alarms: alarmList{loop: loop},
 		options: options, failures: failures, buffers: cmp.Or(options.WriteBuffers, engine.NewPool(64<<20)),
 	}
-	s.logWriter = logWriter{loop: loop, directory: options.Directory, lsn: lsn, scheduleWrite: loop.NewTrigger(s.startWrite)}
+	s.logWriter = logWriter{loop: loop, directory: options.Directory, lsn: lsn, pacer: &s.buffers.Pacer, scheduleWrite: loop.NewTrigger(s.startWrite)}
 	s.Space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: s.buffers}
 	return s
 }

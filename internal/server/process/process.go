@@ -204,12 +204,13 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
 	file, fileCache := p.options.File, engine.NewFileCache(p.descriptors.tableFiles)
 	writeBuffers := engine.NewPool(budget.writeBuffers)
+	writeBuffers.EnablePacing()
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
-		FS: directRenameFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
+		FS: logFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
 		AdjustPebbleOptions: func(options *engine.Options) {
-			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.exitAfterFailedWrite), writeBuffers.IsNearlyFull), fileCache
+			options.FS, options.FileCache = NewFailStopFS(options.FS, p.exitAfterFailedWrite), fileCache
 		},
 	}
 	for _, configured := range file.Nodes {

@@ -29,12 +29,15 @@ type DB struct {
 	split  pebble.Split
 	pool   *Pool
 	files  *readFS
+	writes *pacedFS
 	jobs   *jobTracker
 	closed chan struct{}
 	// scheduler starts no compaction before the first flush, which leaves the cores of a starting node to the load of its cache.
 	scheduler *guardedScheduler
 
-	directory    string
+	directory string
+	// flushSize is the size of the active buffer that starts its flush.
+	flushSize    int64
 	tableOptions sstable.ReaderOptions
 	// splitsCompactions is false if the options allow one compaction at a time. Pebble's scheduler counts a
 	// compaction only after its start, so two parts could overlap and number their files in either order.
@@ -68,6 +71,8 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			return jobs.adjustPolicy(policy)
 		}
 	}
+	writes := &pacedFS{FS: options.FS, pool: pool}
+	options.FS = writes
 	if pool.account != nil {
 		limitCompactionSpace(options, pool, scheduler, jobs)
 	}
@@ -85,8 +90,8 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	}
 	_, maxCompactionCount := options.CompactionConcurrencyRange()
 	return &DB{
-		stored: stored, split: options.Comparer.Split, pool: pool, files: files, jobs: jobs, scheduler: scheduler, closed: make(chan struct{}),
-		directory: directory, tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
+		stored: stored, split: options.Comparer.Split, pool: pool, files: files, writes: writes, jobs: jobs, scheduler: scheduler, closed: make(chan struct{}),
+		directory: directory, flushSize: pool.selectFlushSize(directory), tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
 	}, nil
 }
 
@@ -110,6 +115,7 @@ func (d *DB) GetPebble() *pebble.DB { return d.stored }
 
 // Close drops the commits that have not been flushed.
 func (d *DB) Close() error {
+	defer d.writes.addWaiter(workFlush, workCompaction)()
 	d.drainMutex.Lock()
 	defer d.drainMutex.Unlock()
 	d.mutex.Lock()
@@ -123,6 +129,12 @@ func (d *DB) Close() error {
 
 // Flush makes all earlier commits durable.
 func (d *DB) Flush() error {
+	defer d.writes.addWaiter(workFlush)()
+	return d.FlushAtPace()
+}
+
+// FlushAtPace is Flush for a caller that can wait for seconds; see Pacer.
+func (d *DB) FlushAtPace() error {
 	d.drainMutex.Lock()
 	size, err := d.drainBuffer()
 	d.drainMutex.Unlock()
@@ -152,6 +164,7 @@ func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
+	defer d.writes.addWaiter(workCompaction)()
 	for _, partEnd := range d.listPartEnds(start, end) {
 		err := d.stored.Compact(ctx, start, partEnd, d.splitsCompactions)
 		// The next part needs the space. Also, the scrub may or may not find the replaced files otherwise,
@@ -213,6 +226,7 @@ func (d *DB) drainBuffer() (size int64, err error) {
 	header := append(d.pool.batches.allocateBytes(batchrepr.HeaderLen+view.buffer.recordBytes), make([]byte, batchrepr.HeaderLen)...)
 	err = errors.Join(batch.SetRepr(header), view.copyRecords(batch))
 	if err == nil {
+		d.writes.updateLag(d.stored.Metrics())
 		err = batch.Commit(pebble.NoSync)
 	}
 	err = errors.Join(err, batch.Close())

@@ -66,6 +66,7 @@ func (e *Erasure) Close() { e.db.jobs.setErasing(false) }
 // RunStep continues the erasure. After ErrNoSpace, the database is intact.
 func (e *Erasure) RunStep() (progress ErasureProgress, err error) {
 	d := e.db
+	defer d.writes.addWaiter(workFlush, workCompaction)()
 	if e.awaitedJobs = d.jobs.filterRunningJobs(e.awaitedJobs); len(e.awaitedJobs) > 0 {
 		return ErasureProgress{IsWaiting: true}, nil
 	}

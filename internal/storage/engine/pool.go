@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
@@ -15,6 +17,10 @@ const maxBufferSize = 128 << 20
 // Pool limits the total size of the write buffers of a node's databases, so that a busy database can
 // use the memory that idle ones do not need. It is safe for concurrent use.
 type Pool struct {
+	// Pacer has no effect unless isPaced is true.
+	Pacer   Pacer
+	isPaced bool
+
 	memoryLimit, maxBufferSize int64
 	batches                    batchMemory
 	isLowOnSpace               atomic.Bool
@@ -67,6 +73,19 @@ func (p *Pool) updateLimit() {
 // SetAccount makes the compactions of the pool's databases reserve their disk space. No database may be open.
 func (p *Pool) SetAccount(account *diskspace.Account) { p.account = account }
 
+// EnablePacing makes flushes and compactions sleep in real time, which a simulation cannot allow. No database may be open.
+func (p *Pool) EnablePacing() { p.isPaced = true }
+
+// selectFlushSize returns a size slightly below maxBufferSize that depends on directory. The replicas of a shard
+// receive the same commits, and would otherwise drain their buffers at the same time, on a core each.
+func (p *Pool) selectFlushSize(directory string) int64 {
+	const spreadDivisor = 8
+	if !p.isPaced {
+		return p.maxBufferSize
+	}
+	return p.maxBufferSize - int64(xxhash.Sum64String(directory)%uint64(p.maxBufferSize/spreadDivisor+1))
+}
+
 // GetTotalSize returns the bytes that have not been flushed.
 func (p *Pool) GetTotalSize() int64 {
 	p.mutex.Lock()
@@ -108,6 +127,7 @@ func (p *Pool) waitForMemory(db *DB) {
 
 // addBytes records the growth of the active buffer of db, and starts the flushes that it requires.
 func (p *Pool) addBytes(db *DB, size int64) {
+	p.Pacer.addCommittedBytes(size)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.totalSize += size
@@ -117,7 +137,7 @@ func (p *Pool) addBytes(db *DB, size int64) {
 	}
 	p.filling[db] += size
 	p.fillingSize += size
-	if p.filling[db] > p.maxBufferSize {
+	if p.filling[db] > db.flushSize {
 		p.scheduleFlush(db)
 	}
 	p.flushLargestBuffers()

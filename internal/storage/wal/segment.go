@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,6 +63,9 @@ func (s *segment) writeDurably(data []byte, segmentSize int64) error {
 func formatFileName(sequence uint32, suffix string) string {
 	return fmt.Sprintf("%010d%s", sequence, suffix)
 }
+
+// IsSegmentPath reports whether path has the suffix of a segment.
+func IsSegmentPath(path string) bool { return strings.HasSuffix(path, segmentSuffix) }
 
 func (l *Log) getPath(name string) string { return l.fs.PathJoin(l.directory, name) }
 
