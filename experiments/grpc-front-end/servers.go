@@ -91,7 +91,7 @@ func startServer(name string, listener net.Listener) {
 	case "goroutines":
 		go serveWithGoroutines(listener, b)
 	case "kshard":
-		_, err := frontend.Start(listener, frontend.Dependencies{Loop: driver.Loop, Post: driver.Post, View: view, Gateway: b.core},
+		_, err := frontend.Start(listener, frontend.Dependencies{Loop: driver.Loop, Driver: driver, View: view, Gateway: b.core},
 			frontend.Options{WorkerCount: *workerCount, TLSConfig: tlsConfig})
 		checkError(err)
 	default:

@@ -174,7 +174,7 @@ func startFixture(t *testing.T, options Options) *fixture {
 	})
 	options.WorkerCount = 2
 	var err error
-	f.Frontend, err = Start(listener, Dependencies{Loop: driver.Loop, Post: driver.Post, View: view, Gateway: core, CallAdmin: answerAdminCall}, options)
+	f.Frontend, err = Start(listener, Dependencies{Loop: driver.Loop, Driver: driver, View: view, Gateway: core, CallAdmin: answerAdminCall}, options)
 	require.NoError(t, err)
 	result := make(chan error)
 	go func() { result <- driver.Run() }()
@@ -203,7 +203,7 @@ func (f *fixture) newClient(t *testing.T, tlsConfig *tls.Config) *clientv3.Clien
 
 func (f *fixture) runOnLoop(action func()) {
 	done := make(chan struct{})
-	f.dependencies.Post(func() {
+	f.dependencies.Driver.Post(func() {
 		defer close(done)
 		action()
 	})

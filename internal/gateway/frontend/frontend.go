@@ -2,7 +2,7 @@
 //
 // Work is divided so that the event loop only routes. A gRPC worker decodes and validates a
 // request and compresses its value; all requests of one polling pass reach the loop in one post.
-// The loop queues results in their stored form and wakes the workers once per batch. They
+// The loop queues results in their stored form and starts the workers after each batch. They
 // decompress, encode and write. docs/etcd-api.md describes the API.
 package frontend
 
@@ -47,12 +47,17 @@ const (
 // the requests of watch streams.
 const memoryShare = 0.5
 
+// Driver is the part of transport.Driver that a Frontend uses.
+type Driver interface {
+	Post(callback func())
+	PostDeferrable(callback func())
+	RunAfterBatch(work func())
+}
+
 // Dependencies are the other components of the node.
 type Dependencies struct {
-	Loop *eventloop.Loop
-	// Post runs a callback on Loop, in order. It is safe on any goroutine and never waits. It may
-	// run an idle loop on the calling goroutine.
-	Post    func(func())
+	Loop    *eventloop.Loop
+	Driver  Driver
 	View    *cluster.View
 	Gateway *gateway.Gateway
 	Deleter *rangedelete.Deleter
@@ -134,7 +139,8 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	f.pending.root = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)
-	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })
+	flush := func() { f.server.Flush() }
+	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { dependencies.Driver.RunAfterBatch(flush) })
 	var err error
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,

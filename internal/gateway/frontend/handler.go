@@ -31,6 +31,8 @@ type handler struct {
 	// actions is the next post to the loop, and actionBytes the cost of the uncharged requests in it.
 	actions     []action
 	actionBytes int64
+	// isUrgent is false while all actions may wait for the next tick.
+	isUrgent bool
 	// batchTime is zero until a request of the next post needs it. unattributedHeadroom is read at that time.
 	batchTime            time.Duration
 	unattributedHeadroom int64
@@ -120,11 +122,17 @@ func (h *handler) getBatchTime() time.Duration {
 
 // runOnLoop adds run to the next post.
 func (h *handler) runOnLoop(run func()) {
+	h.deferToLoop(run)
+	h.isUrgent = true
+}
+
+// deferToLoop is runOnLoop for work that is not worth a wake-up of the loop before its next tick.
+func (h *handler) deferToLoop(run func()) {
 	h.actions = append(h.actions, action{starter: startFunction(run)})
 }
 
 // FinishBatch implements grpcserver.Handler.
-func (h *handler) FinishBatch() {
+func (h *handler) FinishBatch(canDefer bool) {
 	h.reportRefusals()
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
 	h.actionBytes, h.batchTime = 0, 0
@@ -138,5 +146,10 @@ func (h *handler) FinishBatch() {
 		f.diagnostics.batchRunTime = time.Since(clockOrigin)
 		executeActions(actions)
 	}
-	f.dependencies.Post(runActions)
+	if canDefer && !h.isUrgent {
+		f.dependencies.Driver.PostDeferrable(runActions)
+	} else {
+		f.dependencies.Driver.Post(runActions)
+	}
+	h.isUrgent = false
 }

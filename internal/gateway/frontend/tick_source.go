@@ -6,5 +6,6 @@ type tickSource struct{ frontend *Frontend }
 func (s tickSource) SetPaced(isPaced bool) { s.frontend.server.SetPaced(isPaced) }
 
 func (s tickSource) CollectRequests(done func()) {
-	s.frontend.server.ReadRequests(func() { s.frontend.dependencies.Post(done) })
+	s.frontend.server.ReadRequests(func() { s.frontend.dependencies.Driver.Post(done) })
+	s.frontend.scheduleFlush()
 }

@@ -57,7 +57,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
 		acknowledge, connectionID := c.acknowledgeSend, stream.GetConnectionID()
-		c.onSent = func() { h.runOnLoop(acknowledge) }
+		c.onSent = func() { h.deferToLoop(acknowledge) }
 		h.runOnLoop(func() {
 			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
 			c.watches.OnStall, c.watches.OnRequestFinished = c.abort, c.finishRequest

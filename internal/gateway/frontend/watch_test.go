@@ -27,7 +27,7 @@ func TestSuccessiveCreatesWaitForNoTick(t *testing.T) {
 		require.True(t, (<-f.client.Watch(f.ctx, podKey, clientv3.WithRev(1), clientv3.WithCreatedNotify())).Created)
 		f.server.SetPaced(true)
 		tickEnd := make(chan struct{})
-		f.runOnLoop(func() { f.server.ReadRequests(func() { close(tickEnd) }) })
+		f.runOnLoop(func() { tickSource{f.Frontend}.CollectRequests(func() { close(tickEnd) }) })
 		<-tickEnd
 	}
 }

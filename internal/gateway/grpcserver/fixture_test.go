@@ -41,7 +41,7 @@ func newTestHandler() *testHandler {
 	return &testHandler{heldStreams: make(chan *Stream, 1<<16), closedStreams: make(chan *Stream, 1<<16)}
 }
 
-func (h *testHandler) FinishBatch() {}
+func (h *testHandler) FinishBatch(bool) {}
 
 func (h *testHandler) FindMethod(path string) (*Method, error) {
 	method := &Method{MaxMessageSize: testMessageSize, HasSideEffects: strings.HasSuffix(path, "Write")}

@@ -13,8 +13,8 @@ type recyclingHandler struct {
 	recycleCount int
 }
 
-func (h *recyclingHandler) FinishBatch() {}
-func (h *recyclingHandler) Recycle()     { h.recycleCount++ }
+func (h *recyclingHandler) FinishBatch(bool) {}
+func (h *recyclingHandler) Recycle()         { h.recycleCount++ }
 
 func (h *recyclingHandler) FindMethod(string) (*Method, error) {
 	return &Method{MaxMessageSize: testMessageSize, HandleMessage: func(stream *Stream, _ []byte) {

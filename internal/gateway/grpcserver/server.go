@@ -1,7 +1,7 @@
 // Package grpcserver is a gRPC server that runs directly on non-blocking sockets, with no
 // goroutine per call or per connection.
 //
-// A few workers share the connections. Each worker is one goroutine that owns all state of its
+// A few workers share the connections. Each runs on one goroutine at a time, owns all state of its
 // connections and repeats four steps: read every ready socket once and pass the complete request
 // messages to its Handler; take the responses that other goroutines have queued; encode them; and
 // write each connection once. Nothing blocks, so a client that stops reading delays only itself.
@@ -54,8 +54,9 @@ type Handler interface {
 	// FindMethod returns the method for a path such as "/package.Service/Method", or the status
 	// error with which the call is refused. The server caches the result.
 	FindMethod(path string) (*Method, error)
-	// FinishBatch follows every group of callbacks, before the worker waits for more work.
-	FinishBatch()
+	// FinishBatch follows every group of callbacks, before the worker waits for more work. With canDefer, the
+	// worker reads its sockets only in ticks, and the done function of ReadRequests follows any request of the batch.
+	FinishBatch(canDefer bool)
 }
 
 // Options configures a Server. A zero limit selects its default.
@@ -119,7 +120,8 @@ type Server struct {
 	listener      net.Listener
 	workers       []*worker
 	startTime     time.Time
-	utilization   utilizationMeter
+	meter         workMeter
+	helpers       helperPool
 	budgets       budgets
 	backlogMemory *flowcontrol.Budget
 	handshakes    *handshake.Limiter
@@ -140,6 +142,7 @@ func newServer(listener net.Listener, options Options) *Server {
 		options: options, listener: listener, startTime: time.Now(), budgets: newServerBudgets(&options),
 		backlogMemory: flowcontrol.NewBudget(max(options.MessageMemory.GetLimit()/backlogMemoryDivisor, minBacklogMemory)),
 		handshakes:    handshake.NewLimiter(options.MaxHandshakes),
+		helpers:       helperPool{size: options.WorkerCount / 2, signal: make(chan struct{})},
 	}
 }
 
@@ -161,6 +164,9 @@ func Start(listener net.Listener, options Options) (*Server, error) {
 	}
 	s.acceptContext, s.cancelAccepting = context.WithCancel(context.Background())
 	s.acceptGroup.Go(s.acceptConnections)
+	for range s.helpers.size {
+		s.workerGroup.Go(s.runHelper)
+	}
 	return s, nil
 }
 
@@ -197,15 +203,6 @@ func (s *Server) acceptConnections() {
 				s.options.Logger.Info("refused a client connection", "client", socket.RemoteAddr().String(), "error", err)
 			}
 		})
-	}
-}
-
-// Flush makes the workers send their queued output, possibly on the calling goroutine.
-// A goroutine other than the stream's worker
-// must call it after a batch of calls to Stream methods.
-func (s *Server) Flush() {
-	for _, w := range s.workers {
-		w.wakeOrRun()
 	}
 }
 

@@ -5,28 +5,6 @@ import (
 	"time"
 )
 
-const (
-	utilizationWindow = 50 * time.Millisecond
-	// maxLowUtilization is the number of cores up to which the caller of Flush and ReadRequests does the work
-	// of all workers. Waking them would cost about as much again.
-	maxLowUtilization = 0.3
-)
-
-// utilizationMeter measures the time that all workers of a paced server spend in turns.
-type utilizationMeter struct {
-	isLow atomic.Bool
-	// busyTime covers the time since windowStart, which belongs to the caller of ReadRequests.
-	busyTime    atomic.Int64
-	windowStart time.Duration
-}
-
-func (m *utilizationMeter) update(now time.Duration) {
-	if elapsed := now - m.windowStart; elapsed >= utilizationWindow {
-		m.isLow.Store(float64(m.busyTime.Swap(0)) < maxLowUtilization*float64(elapsed))
-		m.windowStart = now
-	}
-}
-
 // SetPaced with true makes the workers read their sockets only for ReadRequests, so that a request wakes no
 // thread. They still write responses at once.
 func (s *Server) SetPaced(isPaced bool) {
@@ -35,10 +13,10 @@ func (s *Server) SetPaced(isPaced bool) {
 	}
 }
 
-// ReadRequests makes each worker read its sockets and finish its Handler's batch. The last one calls done.
-// It allows one caller at a time.
+// ReadRequests makes each worker read its sockets and finish its Handler's batch, at the next Flush. The last one
+// calls done. It allows one caller at a time.
 func (s *Server) ReadRequests(done func()) {
-	s.utilization.update(time.Since(s.startTime))
+	s.meter.startTick(time.Since(s.startTime))
 	var remainingCount atomic.Int32
 	remainingCount.Store(int32(len(s.workers)))
 	finishWorker := func() {
@@ -48,7 +26,6 @@ func (s *Server) ReadRequests(done func()) {
 	}
 	for _, w := range s.workers {
 		w.enqueue(nil, outputItem{callback: func() { w.tick.startTick(finishWorker) }})
-		w.wakeOrRun()
 	}
 }
 

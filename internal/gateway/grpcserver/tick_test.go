@@ -12,6 +12,7 @@ import (
 func (f *fixture) runTick() {
 	done := make(chan struct{})
 	f.server.ReadRequests(func() { close(done) })
+	f.server.Flush()
 	<-done
 }
 
@@ -58,7 +59,7 @@ func TestCallsSucceedWhilePacingChanges(t *testing.T) {
 				case <-stop:
 					return
 				case <-time.After(time.Millisecond):
-					f.server.utilization.isLow.Store(count%7 < 5)
+					f.server.meter.stepDuration.Store(int64(threadWorkDuration) * int64(count%7) / 4)
 					f.runTick()
 				}
 			}

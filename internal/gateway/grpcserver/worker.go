@@ -19,8 +19,6 @@ const (
 	saturationDelay = time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
 	maxWriteSize = 256 << 10
-	// maxInlineWriteSize bounds the output for which wakeOrRun delays its caller.
-	maxInlineWriteSize = 512 << 10
 	// maxSweepInterval is the resolution of all timeouts.
 	maxSweepInterval = time.Second
 )
@@ -32,7 +30,7 @@ type command struct {
 }
 
 // worker serves a share of the connections on one goroutine at a time: its own or, while that is parked, a
-// caller of wakeOrRun.
+// caller of tryBorrow.
 type worker struct {
 	server  *Server
 	options *Options
@@ -59,6 +57,8 @@ type worker struct {
 	spareConnections []*connection
 	spareMailbox     []command
 	isStopping       bool
+	// isBorrowed is true during runBorrowed.
+	isBorrowed bool
 	// now advances by one interval in each sweep, so that a pause of the server does not count against its clients.
 	now     time.Duration
 	tick    workerTick
@@ -124,32 +124,14 @@ func (w *worker) wake() {
 		return
 	}
 	w.mutex.Lock()
-	if w.isWaiting {
-		w.isWaiting = false
-		w.awaited.Interrupt()
-	}
+	w.interruptWait()
 	w.mutex.Unlock()
 }
 
-// wakeOrRun is like wake, but does a parked worker's work itself while that costs less than waking a thread.
-func (w *worker) wakeOrRun() {
-	if !w.hasPostedWork.Load() {
-		return
-	}
-	w.mutex.Lock()
-	canRun := w.isWaiting && w.isParked && w.server.utilization.isLow.Load() && !w.isSaturated()
-	w.isWaiting = w.isWaiting && !canRun
-	w.mutex.Unlock()
-	if !canRun {
-		w.wake()
-		return
-	}
-	if w.runTurn(nil, maxInlineWriteSize); w.tick.shouldRead() {
-		w.runTurn(w.poller.Poll(), maxInlineWriteSize)
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isWaiting = w.isIdle() && !w.tick.shouldRead() && len(w.eager.connections) == 0 && !w.isStopping; !w.isWaiting {
+// interruptWait requires the mutex.
+func (w *worker) interruptWait() {
+	if w.isWaiting {
+		w.isWaiting = false
 		w.awaited.Interrupt()
 	}
 }
@@ -169,29 +151,31 @@ func (w *worker) run() {
 	w.isStopped = true
 	w.mutex.Unlock()
 	w.runCommands()
-	w.handler.FinishBatch()
+	w.handler.FinishBatch(false)
 	w.budgets.flushBuffers()
 	w.closePollers()
 }
 
-func (w *worker) runTurn(readyDescriptors []int, writeLimit int) {
-	startTime := time.Since(w.server.startTime)
+// runTurn returns the part of writeLimit that it has not used.
+func (w *worker) runTurn(readyDescriptors []int, writeLimit int) (remainingLimit int) {
+	startTime, commandCount := time.Since(w.server.startTime), 0
 	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
 	for _, descriptor := range readyDescriptors {
 		if c := w.connections[descriptor]; c != nil && c.handleReadiness() {
 			// A pass over many full sockets is long, and the handler's consumer would be idle meanwhile.
-			w.handler.FinishBatch()
-			w.runCommands()
-			w.flushConnections(writeLimit)
+			w.handler.FinishBatch(false)
+			commandCount += w.runCommands()
+			writeLimit = w.flushConnections(writeLimit)
 		}
 	}
-	w.handler.FinishBatch()
+	w.handler.FinishBatch(w.isBorrowed)
 	w.tick.finishReading()
-	w.runCommands()
-	w.flushConnections(writeLimit)
+	commandCount += w.runCommands()
+	writeLimit = w.flushConnections(writeLimit)
 	w.budgets.flushBuffers()
-	w.handler.FinishBatch()
-	w.server.utilization.busyTime.Add(int64(time.Since(w.server.startTime) - startTime))
+	w.handler.FinishBatch(w.isBorrowed)
+	w.server.meter.recordTurn(time.Since(w.server.startTime)-startTime, len(readyDescriptors), commandCount)
+	return writeLimit
 }
 
 func (w *worker) isSaturated() bool { return w.options.IsSaturated != nil && w.options.IsSaturated() }
@@ -237,9 +221,9 @@ func (w *worker) waitForSockets() []int {
 	return descriptors
 }
 
-func (w *worker) runCommands() {
+func (w *worker) runCommands() (commandCount int) {
 	if !w.hasPostedWork.Load() {
-		return
+		return 0
 	}
 	w.mutex.Lock()
 	commands := w.mailbox
@@ -249,10 +233,11 @@ func (w *worker) runCommands() {
 	executeCommands(commands)
 	clear(commands)
 	w.spareMailbox = commands[:0]
+	return len(commands)
 }
 
 // flushConnections leaves the remaining connections dirty once it has encoded writeLimit bytes.
-func (w *worker) flushConnections(writeLimit int) {
+func (w *worker) flushConnections(writeLimit int) (remainingLimit int) {
 	connections := w.dirtyConnections
 	w.dirtyConnections = w.spareConnections
 	for _, c := range connections {
@@ -270,6 +255,7 @@ func (w *worker) flushConnections(writeLimit int) {
 	}
 	clear(connections)
 	w.spareConnections = connections[:0]
+	return writeLimit
 }
 
 func (w *worker) scheduleSweep() {

@@ -68,8 +68,8 @@ type Statistics struct {
 	BatchCount, SentMessageCount, SentByteCount, WriteCount, DroppedMessageCount, DisconnectCount atomic.Uint64
 }
 
-// Driver implements eventloop.Driver. Post, Stop, Halt and GetTime are safe on any goroutine; Send
-// and RunInBackground belong to the loop.
+// Driver implements eventloop.Driver. Post, PostDeferrable, Stop, Halt and GetTime are safe on any goroutine; Send,
+// RunInBackground and RunAfterBatch belong to the loop.
 type Driver struct {
 	Loop       *eventloop.Loop
 	Statistics Statistics
@@ -101,6 +101,7 @@ type Driver struct {
 
 	// The fields below belong to the owner of the loop.
 	spareEvents   []event
+	followingWork func()
 	timerDeadline time.Duration // zero if timer is not armed
 	isPolled      bool
 	links         map[linkID]*link
@@ -191,11 +192,20 @@ func (*Driver) GetWallTime() time.Time { return time.Now() }
 
 // Post runs callback on the loop, in order of posting, unless the driver stops first. It never
 // blocks and never runs callback on the calling goroutine.
-func (d *Driver) Post(callback func()) {
-	if d.mailbox.postEvent(event{callback: callback}) {
+func (d *Driver) Post(callback func()) { d.postCallback(callback, true) }
+
+// PostDeferrable is like Post, but a loop with a tick interval may run callback as late as its next tick.
+func (d *Driver) PostDeferrable(callback func()) { d.postCallback(callback, false) }
+
+func (d *Driver) postCallback(callback func(), isUrgent bool) {
+	if d.mailbox.postEvent(event{callback: callback}, isUrgent) {
 		d.wake <- struct{}{}
 	}
 }
+
+// RunAfterBatch runs work on the goroutine of the current batch, once that has sent its messages and released the loop.
+// work must be short, because it may delay the next batch. It replaces the work of an earlier call in that batch.
+func (d *Driver) RunAfterBatch(work func()) { d.followingWork = work }
 
 // finishReading follows a reader's call of the mailbox, which returned isOwner.
 func (d *Driver) finishReading(isOwner bool, state *throttle) {
@@ -236,11 +246,16 @@ func (d *Driver) runBatch() {
 	}
 	startsPolling := tickInterval > 0 && !d.isPolled
 	d.isPolled = tickInterval > 0
+	followingWork := d.followingWork
+	d.followingWork = nil
 	if !d.mailbox.releaseLoop(tickInterval, deadline, d.GetTime()-startTime) {
 		d.wake <- struct{}{}
 	}
 	if startsPolling {
 		d.receiver.interrupt()
+	}
+	if followingWork != nil {
+		followingWork()
 	}
 }
 

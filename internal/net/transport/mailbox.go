@@ -32,6 +32,8 @@ type mailbox struct {
 	events  []event
 	size    int
 	drained sync.Cond
+	// hasUrgentEvent is false if all events may wait for the next tick.
+	hasUrgentEvent bool
 	// isOwned is set while a goroutine runs the loop or is about to.
 	isOwned, isClosed bool
 	// While tickInterval is positive, the receiver runs the posted events and the timers. deadline is that of the
@@ -63,19 +65,19 @@ func (m *mailbox) addEvents(size int, events ...event) (isOwner bool) {
 	if m.isClosed {
 		return false
 	}
-	m.events, m.size = append(m.events, events...), m.size+size
+	m.events, m.size, m.hasUrgentEvent = append(m.events, events...), m.size+size, m.hasUrgentEvent || len(events) > 0
 	return m.acquireLoop(len(events) > 0)
 }
 
 // postEvent is addEvents for a caller that cannot run the loop itself. It prefers to wake the receiver, which costs
 // less than waking a goroutine.
-func (m *mailbox) postEvent(posted event) (isOwner bool) {
+func (m *mailbox) postEvent(posted event, isUrgent bool) (isOwner bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isClosed {
 		return false
 	}
-	m.events = append(m.events, posted)
+	m.events, m.hasUrgentEvent = append(m.events, posted), m.hasUrgentEvent || isUrgent || m.tickInterval == 0
 	m.endOutdatedWait()
 	return m.acquireLoop(m.tickInterval == 0)
 }
@@ -84,14 +86,14 @@ func (m *mailbox) postEvent(posted event) (isOwner bool) {
 func (m *mailbox) poll(now time.Duration) (isOwner bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.acquireLoop(len(m.events) > 0 || now >= m.deadline)
+	return m.acquireLoop(m.hasUrgentEvent || now >= m.deadline)
 }
 
 // getPollState returns the tick interval, and whether posted events wait for the receiver.
 func (m *mailbox) getPollState() (tickInterval time.Duration, hasWork bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.tickInterval, len(m.events) > 0 && !m.isOwned
+	return m.tickInterval, m.hasUrgentEvent && !m.isOwned
 }
 
 // startWait returns how long the receiver may wait. Until finishWait, wake runs if the loop needs it sooner.
@@ -101,7 +103,7 @@ func (m *mailbox) startWait(now time.Duration, wake func()) (timeout time.Durati
 	m.wakeReceiver, m.waitEndTime = wake, now+min(m.tickInterval, maxWaitDuration)
 	switch {
 	case m.isOwned:
-	case len(m.events) > 0:
+	case m.hasUrgentEvent:
 		m.waitEndTime = now
 	default:
 		m.waitEndTime = min(m.waitEndTime, m.deadline)
@@ -117,7 +119,7 @@ func (m *mailbox) finishWait() {
 
 // endOutdatedWait requires the mutex.
 func (m *mailbox) endOutdatedWait() {
-	if m.wakeReceiver != nil && !m.isOwned && (len(m.events) > 0 || m.deadline < m.waitEndTime) {
+	if m.wakeReceiver != nil && !m.isOwned && (m.hasUrgentEvent || m.deadline < m.waitEndTime) {
 		m.wakeReceiver()
 		m.wakeReceiver = nil
 	}
@@ -139,7 +141,7 @@ func (m *mailbox) takeEvents(spare []event) (events []event) {
 	if m.size > m.sizeLimit {
 		m.drained.Broadcast()
 	}
-	events, m.events, m.size = m.events, spare, 0
+	events, m.events, m.size, m.hasUrgentEvent = m.events, spare, 0, false
 	return events
 }
 
@@ -149,7 +151,8 @@ func (m *mailbox) releaseLoop(tickInterval, deadline, batchDuration time.Duratio
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.tickInterval, m.deadline = tickInterval, deadline
-	m.isOwned = m.isClosed || m.size > m.sizeLimit || (len(m.events) > 0 && batchDuration >= tickInterval/longBatchesPerTick)
+	m.hasUrgentEvent = m.hasUrgentEvent || (len(m.events) > 0 && tickInterval == 0)
+	m.isOwned = m.isClosed || m.size > m.sizeLimit || (m.hasUrgentEvent && batchDuration >= tickInterval/longBatchesPerTick)
 	m.endOutdatedWait()
 	return !m.isOwned
 }

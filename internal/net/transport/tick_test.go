@@ -60,3 +60,14 @@ func TestUrgentMessageTakesDeferredOnesAlong(t *testing.T) {
 		assert.Equal(t, uint64(2), client.Statistics.WriteCount.Load())
 	})
 }
+
+func TestWorkAfterBatchFollowsItsMessages(t *testing.T) {
+	client := startNode(t, 1, startNode(t, 2, "").address)
+	client.requireEcho(t, 2)
+	sentCounts := make(chan uint64)
+	client.Post(func() {
+		client.RunAfterBatch(func() { sentCounts <- client.Statistics.SentMessageCount.Load() })
+		client.Loop.Notify(2, &echoMessage{})
+	})
+	require.Equal(t, uint64(2), <-sentCounts)
+}

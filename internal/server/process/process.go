@@ -187,7 +187,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			options.TLSConfig = loaded.client.NewServerConfig(pki.AuthorizeClient)
 		}
 		if p.frontend, err = frontend.Start(sockets.client, frontend.Dependencies{
-			Loop: p.driver.Loop, Post: p.driver.Post, View: view, Gateway: p.node.Gateway, CallAdmin: p.node.CallAdmin,
+			Loop: p.driver.Loop, Driver: p.driver, View: view, Gateway: p.node.Gateway, CallAdmin: p.node.CallAdmin,
 			EraseCompactedValues: p.node.Erasure.EraseCompactedValues,
 			CallData:             p.node.NewIngestServer().HandleCall, Deleter: p.node.Deleter, ReserveLeases: p.node.Catalog.ReserveLeases,
 		}, options); err != nil {
