@@ -4,5 +4,5 @@ package raftstore
 
 // GetFileIdentity implements Options.GetFileIdentity.
 func GetFileIdentity(path, anchorPath string) (string, error) {
-	return getIdentityByChangeTime(path, anchorPath)
+	return GetIdentityByChangeTime(path, anchorPath)
 }
