@@ -252,6 +252,9 @@ func (s *Set) GetLogWrites() (finished measure.Histogram, currentAge time.Durati
 	return s.store.GetWriteDurations(), currentAge
 }
 
+// GetApplyBytes returns the memory of the batches being applied.
+func (s *Set) GetApplyBytes() int64 { return s.applyBudget.GetUsedBytes() }
+
 // FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with
 // StatusNotLeader and returns nil.
 func (s *Set) FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group {

@@ -12,8 +12,10 @@ import (
 type Statistics struct {
 	Rounds          RoundTimes
 	QueuedScanCount int
-	Cache           versioncache.Statistics
-	Replicas        []ShardStatistics
+	// BacklogBytes is the size of the writes that the leaders have accepted and not applied.
+	BacklogBytes int64
+	Cache        versioncache.Statistics
+	Replicas     []ShardStatistics
 }
 
 // RoundTimes are the durations of the stages of a node's rounds: the wait for the tick, the sequencer, and
@@ -49,6 +51,9 @@ func (s *Service) GetStatistics() (statistics Statistics) {
 	for _, group := range s.host.ListGroups() {
 		if r := s.findReplica(group.Shard); r != nil {
 			statistics.Replicas = append(statistics.Replicas, r.getStatistics())
+			if r.leader != nil {
+				statistics.BacklogBytes += int64(r.leader.getBacklogBytes())
+			}
 		}
 	}
 	return statistics

@@ -20,6 +20,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -53,7 +54,27 @@ func checkConvergence(s *simulation, task *eventloop.Task) {
 	}
 	// A command whose outcome was unknown can still start a move, which the check must not overlap.
 	s.waitUntil(task, "a check of the owners without a move", func() bool { return isSettled(s) && checkOwners(s, task) })
+	waitUntilLogsAreApplied(s, task)
+	checkMemoryIsReleased(s, task)
+	waitUntilLogsAreApplied(s, task) // The catalog may have proposed an entry meanwhile.
+}
+
+func waitUntilLogsAreApplied(s *simulation, task *eventloop.Task) {
 	s.waitUntil(task, "all replicas to apply their logs", func() bool { return isSettled(s) && haveReplicasCaughtUp(s) })
+}
+
+// checkMemoryIsReleased requires each memory charge of each node to reach zero. A leaked one would refuse work for good.
+func checkMemoryIsReleased(s *simulation, task *eventloop.Task) {
+	for _, m := range s.machines {
+		var held []node.MemoryCharge
+		if !s.pollUntil(task, convergenceTimeout, func() bool {
+			statistics := m.process.GetStatistics()
+			held = slices.DeleteFunc(statistics.ListMemoryCharges(), func(charge node.MemoryCharge) bool { return charge.ByteCount == 0 })
+			return len(held) == 0
+		}) {
+			s.failTask(task, RuleMemoryLeak, "the idle node %d holds %v", m.process.Loop.ID, held)
+		}
+	}
 }
 
 func isSettled(s *simulation) bool {

@@ -1,12 +1,12 @@
-// Package simulation runs a whole cluster of production nodes in a world, under a random workload
-// and random faults, and checks every answer. A seed determines the entire run.
+// Package simulation has one job: to run a whole cluster of production nodes in a world, under a random workload
+// and random faults, and to check every answer. A seed determines the entire run.
 //
 // A run has four phases:
 //
 //  1. The cluster forms on a reliable network.
 //  2. Clients, an operator and fault injectors run until each has done a minimum of work.
 //  3. All faults end, and the cluster must converge: every request and watch finishes, every move
-//     and repair ends, each key has one owner, and the replicas of each group are equal.
+//     and repair ends, all charged memory is released, each key has one owner, and the replicas of each group are equal.
 //  4. Package oracle checks the recorded history.
 //
 // Pebble's goroutines are the only ones outside the world. They never decide what a crash keeps,
@@ -43,6 +43,7 @@ const (
 	RuleDivergence      = "replica-divergence"
 	RuleDiskCheck       = "wrong-disk-check"
 	RuleRaftInvariant   = "raft-invariant"
+	RuleMemoryLeak      = "memory-leak"
 	RuleUnexpectedError = "unexpected-error"
 )
 

@@ -49,6 +49,14 @@ type Client struct {
 	stalledNodeExpiry time.Duration
 }
 
+// GetLargeValueBytes returns the size of the large values in the unfinished operations.
+func (c *Client) GetLargeValueBytes() (byteCount int64) {
+	for _, shard := range c.shards {
+		byteCount += int64(shard.largeBytes)
+	}
+	return byteCount
+}
+
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
 // a retried write can be resolved only while the history above that revision is retained.
 func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domain.Revision) *Client {

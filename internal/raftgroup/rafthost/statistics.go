@@ -14,6 +14,8 @@ type Statistics struct {
 	IsVerified, IsLowOnSpace, IsNearFull bool
 	DiskBytes, AvailableBytes            uint64
 	LogBytes                             int64
+	// UnwrittenBytes is the size of the entries that wait for the log, and ApplyBytes that of the batches being applied.
+	UnwrittenBytes, ApplyBytes int64
 	// LogWrites includes fdatasync. LogWriteAge is the duration so far of the current write.
 	LogWrites   measure.Histogram
 	LogWriteAge time.Duration
@@ -34,6 +36,7 @@ func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
 		DiskBytes: uint64(h.store.Space.GetUsage().TotalBytes), AvailableBytes: uint64(h.store.Space.GetUsage().FreeBytes),
+		UnwrittenBytes: int64(h.store.GetUnwrittenBytes()), ApplyBytes: h.groups.GetApplyBytes(),
 		LogWrites: h.store.GetWriteDurations(), LogWriteAge: h.store.GetWriteAge(), Scrub: h.groups.GetScrubber().GetStatistics(), Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.

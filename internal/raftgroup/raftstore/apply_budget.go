@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
 
@@ -42,7 +43,14 @@ func (m *ResultMemory) TryAddBytes(byteCount int) bool {
 func (m *ResultMemory) ShouldEndBatch() bool { return m.usedBytes >= m.budget.limits.BatchBytes }
 
 // ReleaseBytes returns the bytes to the node's budget.
-func (m *ResultMemory) ReleaseBytes() { m.budget.resultBytes.Add(-int64(m.usedBytes)) }
+func (m *ResultMemory) ReleaseBytes() {
+	if !failpoint.IsEnabled("results-stay-charged") {
+		m.budget.resultBytes.Add(-int64(m.usedBytes))
+	}
+}
+
+// GetUsedBytes returns the size of the entries being applied, and of their results.
+func (b *ApplyBudget) GetUsedBytes() int64 { return int64(b.usedBytes) + b.resultBytes.Load() }
 
 // TryAcquireBytes reports whether a batch may start. Otherwise it calls retry once the batch would be admitted.
 func (b *ApplyBudget) TryAcquireBytes(byteCount int, retry func()) bool {

@@ -58,6 +58,9 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	}
 	w.writeGauge("loop_delay_seconds", "Time that this scrape waited for the event loop.", taken.loopDelay.Seconds())
 	w.writeGauge("catalog_version", "Newest version of the catalog that the node knows.", float64(taken.State.Version))
+	for _, charge := range taken.ListMemoryCharges() {
+		w.addLabel("kind", charge.Kind).writeGauge("charged_memory_bytes", "Memory that one kind of work in progress holds.", float64(charge.ByteCount))
+	}
 	writeSequencer(w, taken.Sequencer)
 	if taken.Host != nil {
 		writeHost(w, taken.Host)

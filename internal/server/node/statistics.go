@@ -25,6 +25,8 @@ type Statistics struct {
 	PointReads *pointread.Statistics
 	WatchLag   watch.Lag
 	Controller *clusterstatus.Statistics
+	// LargeValueBytes is that of the shard client.
+	LargeValueBytes int64
 	// HistoryAge is valid with Controller.
 	HistoryAge time.Duration
 }
@@ -32,6 +34,9 @@ type Statistics struct {
 // GetStatistics takes a snapshot, in time proportional to the node's replicas and watches.
 func (n *Node) GetStatistics() Statistics {
 	statistics := Statistics{IsReady: n.CheckReadiness() == nil, State: n.View.GetState(), Sequencer: n.Sequencer.GetStatistics()}
+	if n.Shards != nil {
+		statistics.LargeValueBytes = n.Shards.GetLargeValueBytes()
+	}
 	if n.Host != nil {
 		statistics.Host, statistics.Shards = new(n.Host.GetStatistics()), new(n.service.GetStatistics())
 	}
@@ -43,4 +48,25 @@ func (n *Node) GetStatistics() Statistics {
 		statistics.Controller, statistics.HistoryAge = n.controller.GetStatistics(), n.Catalog.GetHistoryAge()
 	}
 	return statistics
+}
+
+// MemoryCharge is the memory that one kind of work in progress holds. Each kind has a limit, at which the node delays or refuses
+// that work, and is zero on an idle node. Caches are not charges.
+type MemoryCharge struct {
+	Kind      string
+	ByteCount int64
+}
+
+// ListMemoryCharges returns the charges of the components that the node runs.
+func (s *Statistics) ListMemoryCharges() []MemoryCharge {
+	charges := []MemoryCharge{{"large_values", s.LargeValueBytes}}
+	if s.Host != nil {
+		charges = append(charges, MemoryCharge{"leader_backlog", s.Shards.BacklogBytes},
+			MemoryCharge{"unwritten_entries", s.Host.UnwrittenBytes}, MemoryCharge{"applied_batches", s.Host.ApplyBytes})
+	}
+	if g := s.Gateway; g != nil {
+		charges = append(charges, MemoryCharge{"lists", g.ListBytes},
+			MemoryCharge{"watch_events", g.Watch.BufferedBytes + g.Watch.UnmergedBytes}, MemoryCharge{"watch_responses", g.Watch.UnreadBytes})
+	}
+	return charges
 }

@@ -15,6 +15,9 @@ type hazard struct {
 }
 
 var hazards = []hazard{
+	// Memory.
+	{name: "results-stay-charged"},
+
 	// Copied disks. The vote guard of a copy matters for entries without an attestation.
 	{name: "copy-votes-at-once", fault: "copied directory", prerequisite: "commit-without-attestation"},
 	{name: "copy-ignores-absent-voters", fault: "copied directory", prerequisite: "commit-without-attestation"},
