@@ -75,7 +75,7 @@ func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Ent
 	return entries, byteCount
 }
 
-// startApply takes the committed entries that the caller has in memory, if any.
+// startApply applies the next batch. loaded holds the committed entries that the caller has in memory, if any.
 func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 	entries, byteCount := a.admitBatch(loaded)
 	if entries == nil {

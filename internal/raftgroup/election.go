@@ -106,7 +106,7 @@ func (e *elector) discountPause() {
 	e.leaderContactTime, e.runTime = min(e.leaderContactTime+max(now-e.runTime-TickInterval, 0), now), now
 }
 
-// recordLeaderMessage takes a heartbeat or an append of term.
+// recordLeaderMessage runs for each heartbeat or append of term.
 func (e *elector) recordLeaderMessage(term uint64) {
 	if term < e.core.GetTerm() {
 		return

@@ -85,7 +85,7 @@ func (f *forkDetector) findForkIndex(message *raftMessage, current *raftpb.HardS
 	return 0
 }
 
-// findForkTerm takes the result of findForkIndex, and returns a term above all entries that both histories
+// findForkTerm returns, for the index that findForkIndex has found, a term above all entries that both histories
 // share. The term of message may be too high: its leader may need this replica to commit anything.
 func (f *forkDetector) findForkTerm(message *raftMessage, index uint64) uint64 {
 	term := message.LogTerm

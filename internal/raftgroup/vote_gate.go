@@ -27,7 +27,7 @@ type voteGate struct {
 	startTime time.Duration
 }
 
-// withholdVote takes a message whose term and vote are durable, and reports whether the gate will send it.
+// withholdVote requires that the term and the vote of message are durable. It reports whether the gate will send it.
 func (v *voteGate) withholdVote(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgVote && (message.GetType() != raftpb.MsgVoteResp || message.GetReject()) {
 		return false

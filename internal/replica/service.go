@@ -1,5 +1,5 @@
-// Package replica implements a shard on top of a Raft group: the leader's rounds, the replicated
-// state machine, scans and feeds on any replica, TTL expiry, compaction and both sides of a move.
+// Package replica has one job: to serve the spans of a shard from its Raft log, in revision order. The leader's rounds, the
+// state machine, scans, feeds, expiry and both sides of a move all act on one replicated state and its closed revision.
 //
 // There are no leader leases. A round that answers reads, or closes a revision R without a log entry, first confirms
 // that no later leader holds a revision at or below R. The allocation usually does so: it carries the leader's term,

@@ -65,7 +65,7 @@ func waitUntilOthersHaveApplied(s *simulation, task *eventloop.Task, stopped *ma
 	return true
 }
 
-// waitForDamageRepair takes a machine that has just started with a damaged file.
+// waitForDamageRepair requires that targetNode has just started with a damaged file.
 func waitForDamageRepair(s *simulation, task *eventloop.Task, targetNode *machine) {
 	targetNode.hasDamage = true
 	defer func() { targetNode.hasDamage = false }()

@@ -114,7 +114,7 @@ func (v *View) hasType(apiVersion, kind string) bool {
 	return string(v.APIVersion) == apiVersion && string(v.kind) == kind
 }
 
-// isCustomGroup takes a group or an apiVersion. It is false for every group that Kubernetes may serve, where a
+// isCustomGroup accepts a group or a whole apiVersion. It is false for every group that Kubernetes may serve, where a
 // field's name need not be its path.
 func isCustomGroup(apiVersion []byte) bool {
 	group, _, _ := bytes.Cut(apiVersion, []byte("/"))

@@ -35,7 +35,7 @@ func DetectEncoding(value []byte) Encoding {
 	return EncodingUnknown
 }
 
-// detectEncryption takes "PROVIDER:VERSION:NAME:DATA". For KMS v2, NAME is the plugin's, and DATA has the ID of its key.
+// detectEncryption parses encrypted as "PROVIDER:VERSION:NAME:DATA". For KMS v2, NAME is the plugin's, and DATA has the ID of its key.
 func detectEncryption(encrypted []byte) Encoding {
 	const partCount, keyIDField = 4, 2
 	parts := bytes.SplitN(encrypted, []byte(":"), partCount)

@@ -36,7 +36,7 @@ func NewFieldRequirement(name, value string, isNegated bool) Requirement {
 	}
 }
 
-// MatchAttribute takes the results of kubeobject.View.GetAttribute.
+// MatchAttribute reports whether r accepts value and presence, the results of kubeobject.View.GetAttribute.
 func (r *Requirement) MatchAttribute(value []byte, presence kubeobject.Presence) bool {
 	if presence != kubeobject.Present {
 		return presence == kubeobject.Unknown || r.MatchesAbsent

@@ -1,5 +1,5 @@
-// Package tuning holds the thresholds of all protocol components as one value, which they read from
-// eventloop.Loop.Tuning.
+// Package tuning holds the thresholds that the simulation varies, as one value that components read from
+// eventloop.Loop.Tuning. All other timeouts and limits are constants beside their code.
 //
 // A threshold affects speed and memory, never a result. The simulation checks that by drawing other
 // values, which also lets a few keys and nodes reach the code that production runs only at scale.

@@ -62,7 +62,7 @@ func (p *publisher) lacksState(request *heartbeatRequest) bool {
 	return request.Version > p.state.Version || p.hasOtherChecksum(request.position) || request.AllocatedIDs.isAheadOf(p.state)
 }
 
-// haltIfForked takes a heartbeat whose state a leader at leaderVersion has lacked. That leader may have been deposed, or behind a follower, so it
+// haltIfForked examines request, a heartbeat whose state a leader at leaderVersion has lacked. That leader may have been deposed, or behind a follower, so it
 // repeats the heartbeat after a commit.
 func (c *Client) haltIfForked(task *eventloop.Task, request *heartbeatRequest, leaderVersion uint64) {
 	name, body, _ := catalogstate.EncodeCommand(catalogstate.ReserveRevisions{}) // It always encodes, and changes nothing.

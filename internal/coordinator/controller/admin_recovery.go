@@ -54,7 +54,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 	return c.describeReplacement(shard.ID), nil
 }
 
-// describeReplacement takes a shard that has a successor in the view.
+// describeReplacement requires that shard has a successor in the view.
 func (c *adminController) describeReplacement(shard domain.ShardID) admin.ShardRecovery {
 	state := c.View.GetState()
 	done := state.FindReplacement(shard)

@@ -48,7 +48,7 @@ func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.Placemen
 	return slices.DeleteFunc(slices.Clone(state.Rules), func(rule cluster.PlacementRule) bool { return span.ContainsSpan(rule.GetSpan()) })
 }
 
-// listEmptyTargetWarnings takes the span of target. A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
+// listEmptyTargetWarnings warns if span, that of target, has no key. A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
 func (c *adminController) listEmptyTargetWarnings(task *eventloop.Task, target admin.Target, span keyspace.Span) []string {
 	if !target.IsResource() || !c.keys.IsKnownEmpty(task, span) {
 		return nil

@@ -1,4 +1,4 @@
-// Package watch turns the live feeds and the stored history of shards into etcd watches.
+// Package watch has one job: to turn the live feeds and the stored history of shards into etcd watches.
 //
 // Events pass through these stages:
 //

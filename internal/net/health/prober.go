@@ -308,7 +308,7 @@ func (p *Prober) needsCoordinatorRelay(l *link, isRaftPeer bool) bool {
 	})
 }
 
-// selectPath takes the relay while the link is penalized. A peer that resumes answers both paths at
+// selectPath selects the relay while the link is penalized. A peer that resumes answers both paths at
 // about the same time, so only a difference in two successive ticks is a failure of the link.
 func (p *Prober) selectPath(l *link) {
 	if l.Relay == 0 {

@@ -191,7 +191,7 @@ func (w *bulkWindow) admitCalls() {
 	}
 }
 
-// recordLatency takes the duration of an answered point request.
+// recordLatency records the duration of an answered point request.
 func (w *bulkWindow) recordLatency(latency time.Duration, isWrite bool) {
 	signal := signalReads
 	if isWrite {

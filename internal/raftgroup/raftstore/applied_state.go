@@ -61,7 +61,7 @@ func decodeChange(entry *raftpb.Entry) (raftpb.ConfChangeI, error) {
 	return nil, nil
 }
 
-// applyChange takes a result of encodeChange, or the empty change that leaves a joint configuration.
+// applyChange applies change, a result of membership.Change.EncodeChange, or the empty change that leaves a joint configuration.
 func (m *AppliedState) applyChange(change *raftpb.ConfChangeV2) {
 	m.ConfigurationVersion, _ = binary.Uvarint(change.Context)
 	if change.LeaveJoint() {

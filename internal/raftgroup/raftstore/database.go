@@ -213,7 +213,7 @@ func (s *Store) UseDatabase(d *Database, work func() error, done func(error)) {
 	})
 }
 
-// CheckDatabase takes the result of work on d, and returns nil if that work is valid. Otherwise
+// CheckDatabase examines err, the result of work on d, and returns nil if that work is valid. Otherwise
 // damage has stopped the replica that uses d, or any other error has halted the node.
 func (s *Store) CheckDatabase(d *Database, err error) error {
 	if err != nil && IsDamage(err) {

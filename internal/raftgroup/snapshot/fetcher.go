@@ -141,7 +141,7 @@ func (f *Fetcher) fetchChunks(task *eventloop.Task, staged *raftstore.Database, 
 	}
 }
 
-// computeChunkTimeout takes the duration of the previous call. After a fast one, a lost chunk costs less than chunkTimeout.
+// computeChunkTimeout derives a timeout from previous, the duration of the last call. After a fast one, a lost chunk costs less than chunkTimeout.
 func computeChunkTimeout(previous time.Duration) time.Duration {
 	return min(max(2*previous, min(minChunkTimeout+4*previous, chunkTimeout)), maxChunkTimeout)
 }

@@ -1,5 +1,5 @@
-// Package mvcc stores the versions, change log, live-key counts, TTL index and object indexes of one
-// replica in a Pebble database. docs/storage-format.md describes the layout.
+// Package mvcc has one job: to store the versions of one replica in a Pebble database. The change log, the live-key counts and
+// the TTL index are derived from the versions in the same batch. docs/storage-format.md describes the layout.
 //
 // # Change log
 //

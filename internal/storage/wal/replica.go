@@ -54,7 +54,7 @@ func (r *replicaLog) getTerm(index uint64) (uint64, error) {
 	return r.entries[index-r.base.Index-1].term, nil
 }
 
-// applyUpdate takes the address of the update's first entry and returns the one after its last.
+// applyUpdate applies update, whose first entry is at address, and returns the address after its last.
 func (r *replicaLog) applyUpdate(update *updateRecord, address int64) (int64, error) {
 	if update.hasReset {
 		r.base, r.entries = update.reset, nil

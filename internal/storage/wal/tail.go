@@ -136,7 +136,7 @@ func (t tail) mayHaveUnwrittenSector(length int) bool {
 	return false
 }
 
-// isInWrittenSector takes the index of the only error in a record of length bytes.
+// isInWrittenSector examines the only error, at index in a record of length bytes.
 func (t tail) isInWrittenSector(index, length int) bool {
 	part := t.getSectorPart(index, length)
 	return len(part) >= minEvidenceBytes && !isZero(part)

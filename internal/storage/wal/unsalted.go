@@ -1,6 +1,6 @@
 package wal
 
-// trimFormerContents takes the last segment of the log and its end hint. If release v0.4.0 may have
+// trimFormerContents returns the valid part of contents, the last segment, whose end hint is end. If release v0.4.0 may have
 // recycled the file, it cuts off the former contents, in which client values can have the layout of records.
 //
 // The hint is exact unless the machine lost power. The records after it count through the last one
@@ -23,7 +23,7 @@ func (l *Log) trimFormerContents(contents []byte, end hint) []byte {
 	return contents[:length]
 }
 
-// findSecret takes a result of findRecord for the active segment. It returns zero if that has no secret.
+// findSecret returns the secret in encoded, a result of findRecord for the active segment, or zero.
 func (l *Log) findSecret(encoded []byte) (secret uint64) {
 	if encoded == nil || l.options.GetSecret == nil {
 		return 0

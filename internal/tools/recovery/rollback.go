@@ -61,7 +61,7 @@ func (g *group) listVoters() []Replica {
 	return slices.DeleteFunc(slices.Clone(g.survivors), func(r Replica) bool { return !slices.Contains(g.best.Log.Voters, r.Log.ID) })
 }
 
-// canElectRequiredLog takes a group with a majority. A suspect replica campaigns only once all voters have answered it.
+// canElectRequiredLog requires that g has a majority. A suspect replica campaigns only once all voters have answered it.
 func (g *group) canElectRequiredLog() bool {
 	longest, isRequired := g.findRequiredLog()
 	voters := g.listVoters()

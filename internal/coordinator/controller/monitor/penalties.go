@@ -42,7 +42,7 @@ func (m *nodeMonitor) IsStopped(node cluster.Node) bool {
 	return node.StoppedID != 0 && cmp.Or(m.Failures[node.ID].StartID, node.StoppedID) == node.StoppedID && !m.IsDead(node.ID)
 }
 
-// detectIsolation takes the silence of most other nodes for a fault of the coordinators' own links.
+// detectIsolation treats the silence of most other nodes as a fault of the coordinators' own links.
 func (m *nodeMonitor) detectIsolation(state *cluster.State) {
 	otherCount, silentCount := 0, 0
 	for _, node := range state.Nodes {

@@ -48,7 +48,7 @@ type Sequencer interface {
 	Allocate(count int, done func(sequencer.Range))
 }
 
-// Term is what all parts of the controller share during one Term of catalog leadership.
+// Term is what all parts of the controller share during one term of catalog leadership.
 type Term struct {
 	View      *cluster.View
 	Catalog   Catalog

@@ -29,7 +29,7 @@ const (
 
 // TypeCount is the number of keys of one type in one span.
 type TypeCount struct {
-	// Span lies inside the type's Span, and had one owner when it was counted.
+	// Span lies inside the type's span, and had one owner when it was counted.
 	Span     keyspace.Span
 	KeyCount int64
 	// IsOther marks the sum of the types in span that have no count of their own.

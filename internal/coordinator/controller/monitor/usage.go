@@ -25,7 +25,7 @@ const (
 // UsageHistory holds the measurements that the balancer plans from. Plans read its slices and maps in the
 // background, so each round replaces them.
 type UsageHistory struct {
-	// Rounds holds the traffic of the last historyRoundCount Rounds, oldest first.
+	// Rounds holds the traffic of the last historyRoundCount rounds, oldest first.
 	Rounds [][]balancer.Point
 	// blocks holds the stored keys at roundTime.
 	blocks    []balancer.Point
