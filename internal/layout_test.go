@@ -1,7 +1,11 @@
 package internal
 
 import (
+	"bytes"
+	"encoding/json"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,14 +41,32 @@ func getDirectory(packagePath string) string {
 	return directory
 }
 
-func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+// listedPackage holds the fields of `go list -json` that the tests need.
+type listedPackage struct {
+	ImportPath, Dir, Doc                   string
+	Imports, Deps, GoFiles, IgnoredGoFiles []string
+}
+
+// listPackages returns the packages by their paths under internal/.
+func listPackages(t *testing.T) map[string]listedPackage {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-json=ImportPath,Dir,Doc,Imports,Deps,GoFiles,IgnoredGoFiles", "./...").Output()
 	require.NoError(t, err)
+	packages := map[string]listedPackage{}
+	for decoder := json.NewDecoder(bytes.NewReader(output)); decoder.More(); {
+		var listed listedPackage
+		require.NoError(t, decoder.Decode(&listed))
+		// The cache of test results notices only the files that the test itself reads.
+		_, err := os.ReadDir(listed.Dir)
+		require.NoError(t, err)
+		packages[strings.TrimPrefix(listed.ImportPath, internalPrefix)] = listed
+	}
+	return packages
+}
+
+func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 	checkedCount := 0
-	for line := range strings.Lines(string(output)) {
-		paths := strings.Fields(line)
-		importer := strings.TrimPrefix(paths[0], internalPrefix)
-		for _, path := range paths[1:] {
+	for importer, listed := range listPackages(t) {
+		for _, path := range listed.Imports {
 			// Pebble's interface of a file system is also that of the node and the simulation.
 			if strings.HasPrefix(path, pebblePath) && !strings.HasPrefix(path, pebblePath+"/vfs") {
 				assert.Contains(t, []string{"storage", "simulation"}, getDirectory(importer), "%s imports %s", importer, path)
@@ -61,13 +83,50 @@ func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 	require.NotZero(t, checkedCount)
 }
 
-func TestRaftPackagesImportOnlyLowerLayers(t *testing.T) {
-	layers := []string{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup/membership", "raftgroup/rollback", "raftgroup", "raftgroup/rafthost"}
-	for index, layer := range layers {
-		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./"+layer).Output()
-		require.NoError(t, err)
-		for _, higher := range layers[index+1:] {
-			assert.NotContains(t, strings.Fields(string(output)), internalPrefix+higher, "dependencies of %s", layer)
+// layers lists packages of one directory, each of which may depend only on those before it.
+var layers = [][]string{
+	{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup/membership", "raftgroup/rollback", "raftgroup", "raftgroup/rafthost"},
+	{
+		"coordinator/catalog/catalogstate", "coordinator/catalog", "coordinator/controller/balancer", "coordinator/controller/placement",
+		"coordinator/controller/monitor", "coordinator/controller/clusterstatus", "coordinator/controller",
+	},
+	{"storage/mvcc/versioncache", "storage/mvcc"},
+}
+
+func TestPackagesImportOnlyLowerLayers(t *testing.T) {
+	packages := listPackages(t)
+	for _, ordered := range layers {
+		for index, layer := range ordered {
+			require.Contains(t, packages, layer)
+			for _, higher := range ordered[index+1:] {
+				assert.NotContains(t, packages[layer].Deps, internalPrefix+higher, "dependencies of %s", layer)
+			}
+		}
+	}
+}
+
+// maxPackageLineCount bounds the source of a package, without its tests.
+const maxPackageLineCount = 4000
+
+// singleJobLimits holds the limits of the larger packages. The comment of each says which one job it has.
+var singleJobLimits = map[string]int{"gateway/watch": 5500, "replica": 7500, "simulation": 7000, "storage/mvcc": 5500}
+
+func TestOnlyPackagesWithOneJobAreLarge(t *testing.T) {
+	for path, listed := range listPackages(t) {
+		lineCount := 0
+		for _, name := range slices.Concat(listed.GoFiles, listed.IgnoredGoFiles) {
+			source, err := os.ReadFile(filepath.Join(listed.Dir, name))
+			require.NoError(t, err)
+			if !strings.HasSuffix(name, "_test.go") {
+				lineCount += bytes.Count(source, []byte("\n"))
+			}
+		}
+		if limit, hasOneJob := singleJobLimits[path]; hasOneJob {
+			assert.LessOrEqual(t, lineCount, limit, "lines of source in %s", path)
+			assert.Greater(t, lineCount, maxPackageLineCount, "%s needs no entry in singleJobLimits", path)
+			assert.Contains(t, listed.Doc, "has one job", "the first sentence of the comment of %s", path)
+		} else {
+			assert.LessOrEqual(t, lineCount, maxPackageLineCount, "lines of source in %s; split it by its jobs", path)
 		}
 	}
 }
