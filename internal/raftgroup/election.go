@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // Only leaders tick raft. Followers time elections here instead, because raft draws its timeouts
@@ -194,14 +195,8 @@ func (e *elector) resolveSplitVote(otherCandidate domain.ReplicaID) {
 }
 
 // getNearestRoundTrip returns the round trip to the nearest voter that answers, or zero.
-func (e *elector) getNearestRoundTrip() (nearest time.Duration) {
-	isFound := false
-	for _, id := range e.core.applied.Voters {
-		if path := e.loop.GetPath(id.GetNode()); id != e.core.ID && !path.IsSilent() && (!isFound || path.RoundTrip < nearest) {
-			nearest, isFound = path.RoundTrip, true
-		}
-	}
-	return nearest
+func (e *elector) getNearestRoundTrip() time.Duration {
+	return health.FindRoundTrip(e.loop, e.core.ListOtherVoterNodes(), 1)
 }
 
 // getVoteRoundTrip returns the round trip to the nearest voter or, if longer, to the candidate that has this replica's vote.

@@ -66,7 +66,7 @@ func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency 
 // GetQuorumRoundTrip returns the round trip within which a majority of shard's voters answers, or all that answer at all.
 func GetQuorumRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Duration {
 	voters := listVoterNodes(*shard)
-	return findRoundTrip(loop, voters, len(voters)/2+1)
+	return FindRoundTrip(loop, voters, len(voters)/2+1)
 }
 
 // GetNearestRoundTrip returns the round trip to the nearest replica of shard that answers, or zero.
@@ -75,11 +75,11 @@ func GetNearestRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Durati
 	for _, replica := range shard.Replicas {
 		nodes = append(nodes, replica.ID.GetNode())
 	}
-	return findRoundTrip(loop, nodes, 1)
+	return FindRoundTrip(loop, nodes, 1)
 }
 
-// findRoundTrip returns the round trip within which answerCount of nodes answer, or all that answer at all.
-func findRoundTrip(loop *eventloop.Loop, nodes []domain.NodeID, answerCount int) time.Duration {
+// FindRoundTrip returns the round trip within which answerCount of nodes answer, or all that answer at all.
+func FindRoundTrip(loop *eventloop.Loop, nodes []domain.NodeID, answerCount int) time.Duration {
 	roundTrips := make([]time.Duration, 1, 8)
 	for _, node := range nodes {
 		if path := loop.GetPath(node); !path.IsSilent() {

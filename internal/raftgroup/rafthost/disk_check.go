@@ -90,7 +90,7 @@ func (h witnessHost) LacksCatalogReplica() bool {
 // ListReplacedShards is incomplete while the node has no view, or still replays its catalog replica.
 func (h witnessHost) ListReplacedShards() (shards []domain.ShardID, isComplete bool) {
 	group := h.groups.FindOpenGroup(domain.CatalogShard)
-	isReplaying := !h.isVerified && group != nil && group.GetUnappliedCount() > 0
+	isReplaying := !h.isVerified() && group != nil && group.GetUnappliedCount() > 0
 	hasView := h.reconciler.desiredState != nil && h.reconciler.desiredState.Version != 0
 	return h.reconciler.listReplacedShards(), !h.isClusterFounded() || hasView && !isReplaying
 }

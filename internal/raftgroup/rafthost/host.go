@@ -82,9 +82,8 @@ type Host struct {
 	witness       *witness.Service
 	rollbackState *rollback.State
 
-	// isVerified is true from the end of the witness check until the disk fails. Groups neither
-	// send nor receive messages without it.
-	isVerified    bool
+	diskState diskState
+	// diskFailure is the cause of diskFailed.
 	diskFailure   error
 	diskListeners []func()
 	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
@@ -122,7 +121,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 			h.reportError(err)
 		}
 		h.groups.StopDamagedGroups()
-		if h.isVerified {
+		if h.isVerified() {
 			h.store.Space.StartMeasurement()
 		}
 		h.groups.TickGroups()
@@ -159,8 +158,8 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 // hostCallbacks is the Host as its store and its groups see it.
 type hostCallbacks struct{ host *Host }
 
-func (o hostCallbacks) IsDiskVerified() bool   { return o.host.isVerified }
-func (o hostCallbacks) HasDiskFailed() bool    { return o.host.diskFailure != nil }
+func (o hostCallbacks) IsDiskVerified() bool   { return o.host.isVerified() }
+func (o hostCallbacks) HasDiskFailed() bool    { return o.host.diskState == diskFailed }
 func (o hostCallbacks) ReportDamage(err error) { o.host.reportDamage(err) }
 func (o hostCallbacks) ReportError(err error)  { o.host.reportError(err) }
 func (o hostCallbacks) WakeLifecycle()         { o.host.wakeLifecycle() }
@@ -169,7 +168,7 @@ func (o hostCallbacks) StopDamagedGroups()     { o.host.groups.StopDamagedGroups
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {
-	if !h.isVerified {
+	if !h.isVerified() {
 		return 0
 	}
 	return h.witness.GetOwnLSN().Disk
@@ -190,15 +189,6 @@ func (h *Host) GetGroupSet() *raftgroup.Set { return h.groups }
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }
 
-func (h *Host) setVerified(isVerified bool) {
-	if h.isVerified != isVerified {
-		h.isVerified = isVerified
-		for _, listener := range h.diskListeners {
-			listener()
-		}
-	}
-}
-
 // GetValue returns a node-level record, or nil. Records are lost with the disk.
 func (h *Host) GetValue(key string) []byte { return h.store.GetLog().GetValue(key) }
 
@@ -216,16 +206,6 @@ func (h *Host) reportError(err error) {
 		h.reportDamage(err)
 	} else {
 		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))
-	}
-}
-
-func (h *Host) reportDamage(err error) {
-	if h.diskFailure == nil {
-		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
-		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
-		h.diskFailure = err
-		h.setVerified(false)
-		h.wakeLifecycle()
 	}
 }
 

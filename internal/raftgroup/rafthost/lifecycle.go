@@ -12,6 +12,45 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
+// diskState is the phase in the life of the open disk.
+//
+//	diskChecking -> diskVerified  startDisk: the witnesses know no write that the disk lacks
+//	any other    -> diskFailed    reportDamage: the log has lost writes
+//	any other    -> diskClosing   stopDisk, unless the disk has failed; the process then ends
+//	diskFailed   -> diskChecking  runLifecycle: the store is moved aside, and an empty one has a new identity
+//
+// Groups send and receive messages only in diskVerified. In diskFailed they process no raft.Ready, and no database is flushed.
+type diskState uint8
+
+const (
+	diskChecking diskState = iota
+	diskVerified
+	diskFailed
+	diskClosing
+)
+
+func (h *Host) isVerified() bool { return h.diskState == diskVerified }
+
+// setDiskState calls the disk listeners if the result of GetDisk changes, unless the process ends.
+func (h *Host) setDiskState(next diskState) {
+	wasVerified := h.isVerified()
+	if h.diskState = next; h.isVerified() != wasVerified && next != diskClosing {
+		for _, listener := range h.diskListeners {
+			listener()
+		}
+	}
+}
+
+func (h *Host) reportDamage(err error) {
+	if h.diskState != diskFailed {
+		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
+		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
+		h.diskFailure = err
+		h.setDiskState(diskFailed)
+		h.wakeLifecycle()
+	}
+}
+
 // Bootstrap creates a founding replica of a group that the catalog cannot describe yet. It does
 // nothing if this disk has or ever had a replica.
 func (h *Host) Bootstrap(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte) {
@@ -33,7 +72,7 @@ func (h *Host) wakeLifecycle() {
 	h.lifecycleWakes.Broadcast()
 }
 
-func (h *Host) isStopping() bool { return h.diskFailure != nil || h.onClosed != nil }
+func (h *Host) isStopping() bool { return h.diskState == diskFailed || h.onClosed != nil }
 
 // runLifecycle is the only code that opens, creates and deletes replicas. Each iteration covers
 // the life of one disk.
@@ -57,10 +96,11 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			h.onClosed()
 			return
 		}
-		if h.diskFailure == nil {
+		if h.diskState != diskFailed {
 			return // reportError halted the node.
 		}
 		cause := h.diskFailure
+		h.setDiskState(diskChecking)
 		if h.diskFailure, h.reconciler.bootstrap = nil, nil; err == nil {
 			_ = h.store.TakeBackgroundError() // It belongs to the failed disk.
 			err = h.replaceDisk()
@@ -106,7 +146,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	if task.RunInBackground(func() { err = h.store.RemoveUnusedDatabases(inUse) }); err != nil || h.isStopping() {
 		return err
 	}
-	h.setVerified(true)
+	h.setDiskState(diskVerified)
 	h.loop.StartTask(h.fetchCatalogVersion)
 	h.groups.GetScrubber().StartPasses()
 	for _, group := range h.ListGroups() {
@@ -116,10 +156,12 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 }
 
 func (h *Host) stopDisk(task *eventloop.Task) {
-	h.isVerified = false
+	if h.diskState != diskFailed {
+		h.setDiskState(diskClosing)
+	}
 	h.groups.GetScrubber().StopPasses()
 	for _, record := range h.store.ListReplicas() {
-		h.groups.StopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskFailure == nil})
+		h.groups.StopReplica(record.Shard, raftstore.Retention{ShouldFlush: h.diskState != diskFailed})
 	}
 	task.WaitUntil(time.Millisecond, func() bool { return !h.store.HasRetiringDatabases() && h.store.SuspendIfIdle() })
 }

@@ -26,7 +26,7 @@ func (h *Host) runMaintenance() {
 	if canDetectStall && h.store.GetWriteAge() > stallTimeout {
 		h.loop.Halt(fmt.Errorf("disk of %q stalled: a log write has taken over %v", h.options.Directory, stallTimeout))
 	}
-	if !h.isVerified {
+	if !h.isVerified() {
 		return
 	}
 	h.repairLog()

@@ -15,18 +15,12 @@ import (
 
 // rankQuery asks whether the node's replica of the replaced Shard outranks Replica, whose log ends at Last: its log is longer, or equal with a
 // higher replica ID. The reply is a raftgroup.DeletionReply.
-type rankQuery struct {
-	Shard   domain.ShardID
-	Replica domain.ReplicaID
-	Last    raftstore.HistoryPoint
-}
+type rankQuery struct{ raftgroup.DeletionQuery }
 
 // Code implements codec.Coder.
 func (m *rankQuery) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version5, true)
-	codec.CodeInt(c, &m.Shard)
-	codec.CodeInt(c, &m.Replica)
-	m.Last.Code(c)
+	m.DeletionQuery.Code(c)
 }
 
 // GetKind implements wire.Message.
@@ -56,7 +50,7 @@ func (c *reconciler) canYieldSpace(task *eventloop.Task, state *cluster.State, r
 		}
 		if isRedundant(&raftgroup.DeletionQuery{Shard: successor.ID, Last: last}) {
 			successorCount++
-		} else if isRedundant(&rankQuery{Shard: recovery.Shard, Replica: id, Last: last}) {
+		} else if isRedundant(&rankQuery{raftgroup.DeletionQuery{Shard: recovery.Shard, Replica: id, Last: last}}) {
 			holderCount++
 		}
 	})

@@ -34,12 +34,12 @@ type GroupStatistics struct {
 // GetStatistics returns the current gauges and counters.
 func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
-		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
+		IsVerified: h.isVerified(), IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
 		DiskBytes: uint64(h.store.Space.GetUsage().TotalBytes), AvailableBytes: uint64(h.store.Space.GetUsage().FreeBytes),
 		UnwrittenBytes: int64(h.store.GetUnwrittenBytes()), ApplyBytes: h.groups.GetApplyBytes(),
 		LogWrites: h.store.GetWriteDurations(), LogWriteAge: h.store.GetWriteAge(), Scrub: h.groups.GetScrubber().GetStatistics(), Alarms: h.ListAlarms(),
 	}
-	if h.isVerified { // Otherwise the log may be closing.
+	if h.isVerified() { // Otherwise the log may be closing.
 		statistics.LogBytes = h.store.GetLog().GetSize()
 	}
 	for _, g := range h.groups.ListActiveGroups() {
