@@ -82,6 +82,13 @@ var stepTypes = map[string]stepType{
 		})
 		return nil
 	}},
+	"pause": {":FIRST_ID:COUNT:PERCENT", "pause COUNT nodes at random, for PERCENT of the time", false, func(r scaleRun, arguments []float64) error {
+		if arguments[2] >= 100 {
+			return errors.New("PERCENT must be below 100")
+		}
+		r.SetPausedShare(arguments[2]/100, func(id domain.NodeID) bool { return float64(id) >= arguments[0] && float64(id) < arguments[0]+arguments[1] })
+		return nil
+	}},
 	"restart": {"", "start the stopped nodes, and wait until they are ready", true, func(r scaleRun, _ []float64) error {
 		r.RestartNodes()
 		return r.WaitUntilReady()
@@ -129,7 +136,7 @@ func parseStep(text string) (step, error) {
 
 func describeSteps() (text string) {
 	for _, name := range slices.Sorted(maps.Keys(stepTypes)) {
-		text += fmt.Sprintf("\n  %-25s %s", name+stepTypes[name].parameters, stepTypes[name].description)
+		text += fmt.Sprintf("\n  %-29s %s", name+stepTypes[name].parameters, stepTypes[name].description)
 	}
 	return text
 }
@@ -156,6 +163,7 @@ func newScaleCommand() *cobra.Command {
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "the number of gateways")
 	flags.IntVar(&options.WideShardCount, "wide-shards", options.WideShardCount, "the number of shards of the type pods")
 	flags.DurationVar(&options.RoundTrip, "round-trip", options.RoundTrip, "the mean round trip of the network")
+	flags.DurationVar(&options.Jitter, "jitter", 0, "the mean of a further, heavy-tailed part of each round trip")
 	flags.DurationVar(&options.DiskDelay, "disk-delay", options.DiskDelay, "the mean duration of disk work")
 	flags.BoolVar(&options.ChargesCoordinators, "charge-coordinators", true, "charge the real time of the coordinators' code; false makes a run repeatable")
 	flags.Int64Var(&options.BalancerTrafficFactor, "balancer-traffic-factor", 0, "enable the balancer, and multiply the traffic that it sees")

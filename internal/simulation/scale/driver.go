@@ -80,6 +80,9 @@ type process struct {
 	wakeTime, busyTime time.Duration
 	// writerBusyTime is the end of the parallel writes, for which the model has one thread.
 	writerBusyTime time.Duration
+	// The loop is paused for pausedShare of the time: until pauseEndTime, and again from nextPauseTime.
+	pausedShare                 float64
+	pauseEndTime, nextPauseTime time.Duration
 	// unchargedReadCount is the number of packets that the current batch has received.
 	unchargedReadCount int
 }
@@ -160,7 +163,13 @@ func (p *process) scheduleBatch(wakeTime time.Duration) {
 	if wakeTime = max(wakeTime, p.busyTime, p.GetTime(), 1); p.wakeTime == 0 || wakeTime < p.wakeTime {
 		p.wakeTime = wakeTime
 		p.cluster.world.Schedule(wakeTime-p.GetTime(), func() {
-			if p.wakeTime == wakeTime && p.isLoopRunning() {
+			if p.wakeTime != wakeTime || !p.isLoopRunning() {
+				return
+			}
+			if resumeTime := p.skipPause(); resumeTime > wakeTime {
+				p.wakeTime, p.busyTime = 0, resumeTime
+				p.scheduleBatch(resumeTime)
+			} else {
 				p.runBatch()
 			}
 		})
@@ -232,7 +241,7 @@ func (p *process) chargeWrite(isParallel bool) time.Duration {
 }
 
 func (p *process) flushLink(l *link, isParallel bool) {
-	w, roundTrip := p.cluster.world, p.cluster.options.RoundTrip
+	w := p.cluster.world
 	frames, recipient, clusterID := l.frames, p.cluster.processes[l.peer-1], p.loop.GetClusterID()
 	l.frames = nil
 	deliver := func() { recipient.receivePacket(p, clusterID, frames) }
@@ -247,7 +256,7 @@ func (p *process) flushLink(l *link, isParallel bool) {
 		}
 	default:
 		p.counters.countPacket(l.peer)
-		l.lastArrivalTime = max(l.lastArrivalTime, p.chargeWrite(isParallel)+w.DrawDuration(roundTrip*4/10, roundTrip*6/10))
+		l.lastArrivalTime = max(l.lastArrivalTime, p.chargeWrite(isParallel)+p.cluster.drawLinkDelay())
 		w.Schedule(l.lastArrivalTime-p.GetTime(), func() { recipient.postEvent(deliver) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -41,6 +42,7 @@ type measurement struct {
 	kindNames              [256]string
 	latencies              map[string][]time.Duration
 	errorCounts, logCounts map[string]int
+	startStages            map[string]measure.Histogram
 }
 
 func (m *measurement) countMessage(sender *process, message wire.Message, size int) {
@@ -77,6 +79,8 @@ type Measurement struct {
 	Latencies              map[string]Latency
 	ErrorCounts, LogCounts map[string]int
 	OpenRequestCount       int
+	// StageMeans has the mean duration of each stage of read batches and rounds. It is valid if no node has stopped meanwhile.
+	StageMeans map[string]time.Duration
 }
 
 // RoleCosts describe the running nodes of one role. Rates are per second, of what all of them have sent.
@@ -111,6 +115,37 @@ func (c *Cluster) StartMeasurement() {
 	for _, p := range c.processes {
 		p.counters = counters{}
 	}
+	c.startStages = c.sumStages()
+}
+
+// sumStages adds the histograms of all running nodes.
+func (c *Cluster) sumStages() map[string]measure.Histogram {
+	sums := map[string]measure.Histogram{}
+	add := func(stage string, added *measure.Histogram) {
+		sum := sums[stage]
+		for index, count := range added.Counts {
+			sum.Counts[index] += count
+		}
+		sum.SumSeconds += added.SumSeconds
+		sums[stage] = sum
+	}
+	for _, p := range c.processes {
+		if p.state != stateRunning {
+			continue
+		}
+		statistics := p.node.GetStatistics()
+		if reads := statistics.PointReads; reads != nil {
+			add("read_replica", &reads.ReplicaTimes)
+			add("read_sequencer", &reads.SequencerTimes)
+			add("read_batch", &reads.BatchTimes)
+		}
+		if shards := statistics.Shards; shards != nil {
+			add("round_queue", &shards.Rounds.Queue)
+			add("round_sequencer", &shards.Rounds.Allocation)
+			add("round_commit", &shards.Rounds.Commit)
+		}
+	}
+	return sums
 }
 
 // GetMeasurement returns the costs and latencies since StartMeasurement.
@@ -118,6 +153,11 @@ func (c *Cluster) GetMeasurement() Measurement {
 	m := Measurement{
 		Duration: c.world.GetTime() - c.startTime, Roles: map[cluster.Role]RoleCosts{}, Latencies: map[string]Latency{},
 		ErrorCounts: maps.Clone(c.errorCounts), LogCounts: maps.Clone(c.logCounts), OpenRequestCount: c.openRequestCount,
+		StageMeans: map[string]time.Duration{},
+	}
+	for stage, sum := range c.sumStages() {
+		start := c.startStages[stage]
+		m.StageMeans[stage] = sum.GetMeanSince(&start)
 	}
 	for _, role := range roles {
 		m.Roles[role] = c.computeCosts(role, max(m.Duration, 1).Seconds())
@@ -179,6 +219,11 @@ func (m *Measurement) Print(output io.Writer) {
 		fmt.Fprintf(output, "  %s: rate=%.0f errors=%d p50=%.1f p99=%.1f max=%.1f ms\n", operation, float64(latency.Count)/m.Duration.Seconds(),
 			m.ErrorCounts[operation], latency.Median.Seconds()*1000, latency.P99.Seconds()*1000, latency.Max.Seconds()*1000)
 	}
+	fmt.Fprint(output, "  mean stages:")
+	for _, stage := range slices.Sorted(maps.Keys(m.StageMeans)) {
+		fmt.Fprintf(output, " %s=%.1f", stage, m.StageMeans[stage].Seconds()*1000)
+	}
+	fmt.Fprintln(output, " ms")
 	for _, message := range slices.Sorted(maps.Keys(m.LogCounts)) {
 		fmt.Fprintf(output, "  logged %d times: %s\n", m.LogCounts[message], message)
 	}
