@@ -86,7 +86,9 @@ var stepTypes = map[string]stepType{
 		if arguments[2] >= 100 {
 			return errors.New("PERCENT must be below 100")
 		}
-		r.SetPausedShare(arguments[2]/100, func(id domain.NodeID) bool { return float64(id) >= arguments[0] && float64(id) < arguments[0]+arguments[1] })
+		r.SetPausedShare(arguments[2]/100, func(id domain.NodeID) bool {
+			return float64(id) >= arguments[0] && float64(id) < arguments[0]+arguments[1]
+		})
 		return nil
 	}},
 	"restart": {"", "start the stopped nodes, and wait until they are ready", true, func(r scaleRun, _ []float64) error {

@@ -13,8 +13,6 @@ import (
 // memberSet is a set of member indexes.
 type memberSet uint8
 
-const allMembers = ^memberSet(0)
-
 func (s memberSet) hasMember(index int) bool { return s&(1<<index) != 0 }
 func (s memberSet) countMembers() int        { return bits.OnesCount8(uint8(s)) }
 func (s *memberSet) addMember(index int)     { *s |= 1 << index }
@@ -55,8 +53,8 @@ type replySet struct {
 	// bounds holds each member's report with the highest counter.
 	bounds [cluster.MaxSequencerMembers]reportedBounds
 	// chosen is the candidate at the time of the hedge, or zero.
-	chosen      domain.Revision
-	hasMajority bool
+	chosen       domain.Revision
+	hasCandidate bool
 	// hasIdleHedgeDelay reports that the hedge was scheduled with idleHedgeDelay.
 	hasIdleHedgeDelay bool
 }
@@ -77,17 +75,17 @@ func (t *replySet) recordReply(index int, counter domain.Revision, isOffer bool)
 
 func (a *allocation) isBusy() bool { return a.count+int64(len(a.readKeys)) >= minBusyCount }
 
-// findCandidate returns the M-th lowest offer, or zero with fewer than M offers. Unless the store is
+// findCandidate returns the K-th lowest offer, or zero with fewer than K offers. Unless the store is
 // busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters
 // would make an idle store report more than its last write.
 func (a *allocation) findCandidate() domain.Revision {
-	offerCount, majority := a.offered.countMembers(), getMajority(a.memberCount)
-	if (a.chosen != 0 && !a.isBusy()) || offerCount < majority {
+	offerCount, quorum := a.offered.countMembers(), getOfferQuorum(a.memberCount)
+	if (a.chosen != 0 && !a.isBusy()) || offerCount < quorum {
 		return a.chosen
 	}
 	sorted := a.offers
 	slices.Sort(sorted[:a.memberCount]) // Missing offers are zero and come first.
-	return sorted[a.memberCount-offerCount+majority-1]
+	return sorted[a.memberCount-offerCount+quorum-1]
 }
 
 func (t *replySet) findMembersAtOrAbove(revision domain.Revision) (members memberSet) {

@@ -18,7 +18,7 @@ import (
 // that makes its offer. A read that ends at R takes, among the replies whose counter is at least R, the
 // M-th lowest bound B.
 //
-// Take a write to the key at a revision r <= R. M members made it an offer that starts at or below r, and M
+// Take a write to the key at a revision r <= R. K members made it an offer that starts at or below r, and M
 // members reported a bound of at most B with a counter of at least R. One member did both, and made its
 // offer first, because a later offer would start above R. The write's base is therefore at most B. A shard's
 // closed revision moves from at most the base directly to the end of the round, so a replica that has

@@ -12,7 +12,7 @@ import (
 // Every allocation of a shard's leader carries a Claim, and each member remembers the highest term
 // of each shard. A member attests an allocation that ends at R if its counter is at least R and it
 // has seen no later term. If a majority attests, every revision of a later leader is above R: one of
-// the majority of offers that bound its range from below comes from an attesting member, which made
+// the K offers that bound its range from below comes from an attesting member, which made
 // that offer after its attestation.
 //
 // Members keep the terms in memory, so an attestation counts only if the leader knows that no later

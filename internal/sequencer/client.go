@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// hedgeDelay is how long an allocation with a majority of offers waits for the remaining ones.
+	// hedgeDelay is how long an allocation with a quorum of offers waits for the remaining ones.
 	hedgeDelay = 4 * time.Millisecond
 	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
 	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
@@ -78,8 +78,8 @@ type Client struct {
 	active           []*allocation
 	lastAllocationID uint64
 	isAdvancing      bool
-	// majorityLatency is a moving average of the time until a majority has replied.
-	majorityLatency time.Duration
+	// quorumLatency is a moving average of the time until a quorum of offers has arrived.
+	quorumLatency   time.Duration
 	knownRevision   domain.Revision
 	compactRevision domain.Revision
 	durations       measure.Histogram
@@ -192,7 +192,7 @@ func (c *Client) startAllocation(a *allocation) {
 func (c *Client) restartAllocation(a *allocation) {
 	a.replySet, a.startTime = replySet{memberCount: len(c.members)}, c.loop.GetTime()
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a, allMembers)
+	c.sendRequests(a)
 }
 
 // getFirstResendDelay is longer for a client whose relay has just been slow, as all members may be.
@@ -201,11 +201,11 @@ func (c *Client) getFirstResendDelay() time.Duration {
 	if c.hasRelay() {
 		delay = relayTimeout
 	}
-	return min(delay+2*c.majorityLatency, maxResendDelay)
+	return min(delay+2*c.quorumLatency, maxResendDelay)
 }
 
-func (c *Client) recordMajorityLatency(latency time.Duration) {
-	c.majorityLatency += (min(latency, maxResendDelay) - c.majorityLatency) / 8
+func (c *Client) recordQuorumLatency(latency time.Duration) {
+	c.quorumLatency += (min(latency, maxResendDelay) - c.quorumLatency) / 8
 }
 
 func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
@@ -218,9 +218,9 @@ func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
 	}
 }
 
-// sendRequests asks recipients for the missing offers or, once an offer is chosen, raises the lower counters
-// to it. It repeats that for all members, with exponential backoff.
-func (c *Client) sendRequests(a *allocation, recipients memberSet) {
+// sendRequests asks for the missing offers or, once an offer is chosen, raises all counters that may be lower
+// to it, so that the fastest members complete the allocation. It repeats that with exponential backoff.
+func (c *Client) sendRequests(a *allocation) {
 	request := &allocateRequest{
 		Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime(),
 		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound, ReadTypes: a.readTypes,
@@ -230,14 +230,14 @@ func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 		request.Floor, request.Count, request.WrittenKeys, answered = a.chosen, 0, nil, a.findMembersAtOrAbove(a.chosen)
 	}
 	for index, node := range c.members {
-		if recipients.hasMember(index) && !answered.hasMember(index) {
+		if !answered.hasMember(index) {
 			c.sendRequest(node, request)
 		}
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(a.resendDelay, func() {
 		a.resendDelay = min(2*a.resendDelay, max(maxResendDelay, a.maxResendDelay))
-		c.sendRequests(a, allMembers)
+		c.sendRequests(a)
 	})
 }
 
@@ -279,7 +279,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 		c.loop.GetPeer(caller.Node).Direct.RecordReply(c.loop.GetTime() - reply.SendTime)
 	}
 	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
-	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
+	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.quorumLatency+hedgeDelay/2 {
 		c.suspected.removeMember(index)
 	}
 	for _, a := range c.active {
@@ -298,10 +298,10 @@ func (c *Client) advanceAllocation(a *allocation) {
 	if candidate == 0 {
 		return
 	}
-	isFirstMajority := !a.hasMajority
-	if isFirstMajority {
-		a.hasMajority = true
-		c.recordMajorityLatency(c.loop.GetTime() - a.startTime)
+	isFirstCandidate := !a.hasCandidate
+	if isFirstCandidate {
+		a.hasCandidate = true
+		c.recordQuorumLatency(c.loop.GetTime() - a.startTime)
 	}
 	switch {
 	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
@@ -309,7 +309,7 @@ func (c *Client) advanceAllocation(a *allocation) {
 	case a.chosen != 0:
 	case (a.offered | c.suspected | c.slowMembers).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
-	case isFirstMajority:
+	case isFirstCandidate:
 		c.scheduleHedge(a, len(c.waiters) == 0 && len(c.active) == 1)
 	}
 }
@@ -347,7 +347,7 @@ func (c *Client) hedgeAllocation(a *allocation) {
 		}
 	}
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a, a.offered)
+	c.sendRequests(a)
 	c.allowNextAllocation(a)
 }
 

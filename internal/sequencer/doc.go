@@ -1,11 +1,12 @@
 // Package sequencer allocates revisions from a quorum of members, without a leader or a disk.
 //
-// Each Member holds one counter in memory. A Client asks all members to reserve a range above
-// their counters, takes the M-th lowest offer (M is a majority), and completes once M members are
-// known to hold a counter at or above that offer. Two invariants follow:
+// Each of the N Members holds one counter in memory. M is a majority, and K is N-M+1, so any K members include one
+// of any M. A Client asks all members to reserve a range above their counters, takes the K-th lowest offer, and
+// completes once M members are known to hold a counter at or above that offer. All N offers show that in one round
+// trip. A client that does not wait for them writes its choice back in a second one. Two invariants follow:
 //
 //   - Uniqueness. A member offers only values congruent to its index, and each at most once.
-//   - Real-time order. Of the M lowest offers, one comes from a member that held a counter at or
+//   - Real-time order. Of the K lowest offers, one comes from a member that held a counter at or
 //     above every completed allocation, so its whole range is above them. The offers of one
 //     allocation have equal lengths, so the chosen range starts no lower.
 //

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -13,6 +14,14 @@ import (
 const stride = cluster.MaxSequencerMembers
 
 func getMajority(memberCount int) int { return memberCount/2 + 1 }
+
+// getOfferQuorum returns the size of the smallest set that overlaps every majority. For an even memberCount, that is no majority.
+func getOfferQuorum(memberCount int) int {
+	if failpoint.IsEnabled("offer-quorum-misses-majority") {
+		return max(memberCount-getMajority(memberCount), 1)
+	}
+	return max(memberCount-getMajority(memberCount)+1, 1)
+}
 
 // allocateRequest raises a member's counter to Floor and then reserves Count values above it. It is
 // one-way, so that an allocation needs one timer rather than one for each member.

@@ -107,13 +107,13 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	if c.slowMembers.hasMember(c.getRelayIndex()) {
 		c.changeRelay()
 	}
-	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.majorityLatency)
+	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.quorumLatency)
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(c.GetRelay(), request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
 			c.tick.reportedLoad, c.compactRevision = reply.Load, max(c.compactRevision, reply.CompactRevision)
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
-			c.recordMajorityLatency(min((c.loop.GetTime()-sendTime)/2, c.majorityLatency))
+			c.recordQuorumLatency(min((c.loop.GetTime()-sendTime)/2, c.quorumLatency))
 			c.completeAllocation(a, reply.Last, reply.Attestations)
 			return
 		}

@@ -71,7 +71,7 @@ func TestClientKeepsItsRelayWhileAllMembersAreSlow(t *testing.T) {
 	for range allocationCount {
 		c.allocateRevisions(node, 1)
 	}
-	require.Less(t, relayTimeoutFactor*node.client.majorityLatency, relayTimeout, "the timeout must return to its minimum")
+	require.Less(t, relayTimeoutFactor*node.client.quorumLatency, relayTimeout, "the timeout must return to its minimum")
 }
 
 func TestClientBehindARelayTakesItsTickFromTheLoadOfAllClients(t *testing.T) {

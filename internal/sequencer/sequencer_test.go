@@ -138,6 +138,38 @@ func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
 	}
 }
 
+func TestAllocationTakesOneRoundTripWithAnyMemberCount(t *testing.T) {
+	for memberCount := 1; memberCount <= 6; memberCount++ {
+		c := newTestCluster(t, 1, memberCount)
+		for id := range domain.NodeID(memberCount) {
+			c.startMembers(id + 1)
+		}
+		node, messageCount := c.startNode(10, 0), 0
+		c.Filter = func(_, _ domain.NodeID, _ wire.Message) bool {
+			messageCount++
+			return true
+		}
+		written, _ := c.allocateRevisions(node, 1)
+		current, _ := c.allocateRevisions(node, 0)
+		c.RunFor(time.Second)
+		require.Equal(t, written, current, "%d members", memberCount)
+		require.Equal(t, 4*memberCount, messageCount, "%d members", memberCount)
+	}
+}
+
+func TestHalfOfTheMembersCanChooseButNotComplete(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.startMembers(4, 5, 6)
+	node := c.startNode(10, 0)
+	var last domain.Revision
+	node.Run(func() { node.client.Allocate(1, func(result Range) { last = result.Last }) })
+	c.RunFor(time.Second)
+	require.Zero(t, last)
+	c.startMembers(1)
+	c.waitUntil(func() bool { return last != 0 })
+	require.Equal(t, last, c.nodes[1].member.counter)
+}
+
 func TestMinorityCannotAllocate(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1)
@@ -295,14 +327,17 @@ func (k *orderChecker) startCaller(c *testCluster, node *testNode) {
 }
 
 func TestFaultsKeepRevisionsUniqueAndOrdered(t *testing.T) {
-	for seed := range uint64(60) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaultScenario(t, seed, false) })
-		t.Run(fmt.Sprint(seed, "-relayed"), func(t *testing.T) { runFaultScenario(t, seed, true) })
+	for seed := range uint64(80) {
+		memberCount := []int{3, 5, 3, 4, 3, 1}[seed%6]
+		if seed >= 60 {
+			memberCount = []int{6, 6, 6, 2}[seed%4]
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaultScenario(t, seed, memberCount, false) })
+		t.Run(fmt.Sprint(seed, "-relayed"), func(t *testing.T) { runFaultScenario(t, seed, memberCount, true) })
 	}
 }
 
-func runFaultScenario(t *testing.T, seed uint64, usesRelays bool) {
-	memberCount := []int{3, 5, 3, 4, 3, 1}[seed%6]
+func runFaultScenario(t *testing.T, seed uint64, memberCount int, usesRelays bool) {
 	c := newTestCluster(t, seed, memberCount)
 	if usesRelays {
 		c.enableRelays()

@@ -164,6 +164,7 @@ var hazards = []hazard{
 
 	// The sequencer.
 	{name: "no-write-back"},
+	{name: "offer-quorum-misses-majority", fault: "sequencer churn"},
 	{name: "member-starts-from-peers", fault: "restart after an offer"},
 	{name: "epoch-opens-without-stop", fault: "stale sequencer members"},
 	{name: "epoch-opens-below-ceiling"},
