@@ -24,8 +24,12 @@ func printIndexes(output io.Writer, indexes []admin.Index) {
 		fmt.Fprintln(output, "no indexes")
 	}
 	for _, index := range indexes {
-		fmt.Fprintf(output, "%s by %s %s%s: %s\n", quoteName(index.Resource), index.GetKind(), quoteName(index.Name), selectText(index.IsDefault, " (default)", ""), index.DescribeState())
+		fmt.Fprintln(output, formatIndex(index))
 	}
+}
+
+func formatIndex(index admin.Index) string {
+	return fmt.Sprintf("%s by %s %s%s: %s", quoteName(index.Resource), index.GetKind(), quoteName(index.Name), selectText(index.IsDefault, " (default)", ""), index.DescribeState())
 }
 
 // addIndexFlags returns a function that builds the request from the RESOURCE argument.

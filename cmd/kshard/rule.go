@@ -26,8 +26,12 @@ func printRules(output io.Writer, rules []admin.Rule) {
 		fmt.Fprintln(output, "no placement rules")
 	}
 	for _, rule := range rules {
-		fmt.Fprintln(output, describeRule(rule)+selectText(rule.IsSatisfied, "", " (not yet satisfied)"))
+		fmt.Fprintln(output, formatRule(rule))
 	}
+}
+
+func formatRule(rule admin.Rule) string {
+	return describeRule(rule) + selectText(rule.IsSatisfied, "", " (not yet satisfied)")
 }
 
 func newRulePinCommand(kind, description string) *cobra.Command {

@@ -53,6 +53,9 @@ func TestStatusOfAThousandNodesFitsOnAScreenWithProblemsFirst(t *testing.T) {
 		}
 	}
 	status.Shards[200].Leader = 0
+	for index := range 900 {
+		status.Rules = append(status.Rules, admin.Rule{IsSatisfied: index != 800})
+	}
 	status.Problems = append(status.Problems, admin.Problem{Description: "the disk of node 5 is nearly full"})
 	var summary, complete strings.Builder
 	printStatus(&summary, status, selectRowLimit(status, false))
@@ -60,6 +63,7 @@ func TestStatusOfAThousandNodesFitsOnAScreenWithProblemsFirst(t *testing.T) {
 	require.Regexp(t, `^(.*\n){4}PROBLEMS\n- node 1 .*\(332 more like this with --all\)\n- the disk of node 5 is nearly full\n`, summary.String())
 	require.Contains(t, summary.String(), "\n0\t0 live, 2 DOWN\t0 live, 330 DOWN\t0 live, 1 DOWN\n1\t2 live\t330 live\t1 live\n")
 	require.Contains(t, summary.String(), "DISK\n201\tNONE")
+	require.Regexp(t, `899 of 900 placement rules are satisfied\n\nRULES\n.*not yet satisfied\)\n$`, summary.String())
 
 	printStatus(&complete, status, selectRowLimit(status, true))
 	require.Equal(t, 333, strings.Count(complete.String(), "no heartbeat"))

@@ -106,14 +106,13 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED\tREASON", status.Moves, rowLimit, func(move admin.Move) string {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s\t%s", move.ID, move.Span, move.Source, move.Destination, move.Phase, formatBytes(float64(move.CopiedBytes)), move.Reason)
 	})
-	if len(status.Rules) > 0 {
-		fmt.Fprintln(output, "\nRULES")
-		printRules(output, status.Rules)
+	rules := status.Rules
+	if len(rules) > rowLimit {
+		rules = slices.DeleteFunc(slices.Clone(rules), func(rule admin.Rule) bool { return rule.IsSatisfied })
+		fmt.Fprintf(output, "\n%d of %d placement rules are satisfied\n", len(status.Rules)-len(rules), len(status.Rules))
 	}
-	if len(status.Indexes) > 0 {
-		fmt.Fprintln(output, "\nINDEXES")
-		printIndexes(output, status.Indexes)
-	}
+	printTable(output, "RULES", rules, rowLimit, formatRule)
+	printTable(output, "INDEXES", status.Indexes, rowLimit, formatIndex)
 	printResolvedAlarms(output, status.Nodes, rowLimit)
 	printRemovedShardDirectories(output, status.Nodes, rowLimit)
 }
