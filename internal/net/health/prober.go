@@ -33,7 +33,8 @@ const (
 	// A failed path is pinged after 1/pingIntervalDivisor of its latency, and at least every maxPingInterval.
 	pingIntervalDivisor = 8
 	maxPingInterval     = time.Second
-	// maxPingedCount bounds the peers that are pinged in one tick, so that pings do not add to congestion.
+	// maxPingedCount bounds the peers that are pinged in one tick, so that pings do not add to congestion. The first ping
+	// after a late call is exempt, because the calls bound those. Without it, a slow call would make a live peer silent.
 	maxPingedCount = 4
 	// A node with a disk pings at least 1/pingedLinkDivisor of its links in a tick. A coordinator loses the connections of all nodes
 	// when they join, and would otherwise report them as unreachable for half a minute. Gateways are too many for that rate.
@@ -55,6 +56,8 @@ type link struct {
 	maxAge time.Duration
 	// minPingAge is zero except from a storage node to a coordinator, which gets the pings of all nodes when it is slow.
 	pingAge, minPingAge time.Duration
+	// hasOpenPing is true from a ping of the direct path until that path's next reply.
+	hasOpenPing bool
 	// isSurveyed is true while a ping of the survey is unanswered, and not yet slow.
 	isSurveyed bool
 	// roundTrip is that of the selected path at the previous tick.
@@ -130,6 +133,7 @@ func (p *Prober) runTick() {
 	p.loop.AdvancePeers(tickInterval)
 	p.updateLinks()
 	for _, l := range p.links {
+		l.hasOpenPing = l.hasOpenPing && l.Direct.Silence > tickInterval
 		// An idle link that has become slower looks silent at its first ping, which must not prolong the survey that sent it.
 		l.isSurveyed = l.isSurveyed && l.Direct.Silence > 0 && l.Direct.Silence < slow.maxHealthyLatency
 		if l.pingAge += tickInterval; (l.Direct.IsSilent() && !l.isSurveyed) || l.Direct.RoundTrip >= slow.maxHealthyLatency {
@@ -149,6 +153,11 @@ func (p *Prober) runTick() {
 	}
 	for _, l := range due {
 		p.pingPeer(l)
+	}
+	for _, l := range p.links {
+		if !l.hasOpenPing && isLate(&l.Direct) && l.isPingDue(&l.Direct) {
+			p.pingDirectPath(l)
+		}
 	}
 }
 
@@ -223,16 +232,20 @@ func (p *Prober) updateLinks() {
 	}
 }
 
-// pingPeer pings the direct path and, while that is slow or relayed, the paths through relays.
-func (p *Prober) pingPeer(l *link) {
-	l.pingAge = 0
-	sendTime, margin := p.loop.GetTime(), p.loop.Tuning.Health.RelayMargin
-	isLarge := l.Direct.NeedsLargePing
+func (p *Prober) pingDirectPath(l *link) {
+	sendTime, isLarge := p.loop.GetTime(), l.Direct.NeedsLargePing
+	l.pingAge, l.hasOpenPing = 0, true
 	l.Direct.ExpectReply()
 	p.loop.Ping(l.node, l.node, isLarge, func() {
 		l.Direct.NeedsLargePing = l.Direct.NeedsLargePing && !isLarge
 		l.Direct.RecordPing(sendTime, p.loop.GetTime())
 	})
+}
+
+// pingPeer pings the direct path and, while that is slow or relayed, the paths through relays.
+func (p *Prober) pingPeer(l *link) {
+	p.pingDirectPath(l)
+	sendTime, margin := p.loop.GetTime(), p.loop.Tuning.Health.RelayMargin
 	if !l.IsRelayed && l.Direct.GetLatency() < margin {
 		return
 	}

@@ -102,3 +102,38 @@ func TestCoordinatorOfALargeClusterSoonConfirmsAllLinksAfterADisconnect(t *testi
 	w.RunFor(5 * time.Second)
 	require.Empty(t, prober.ListUnreachablePeers())
 }
+
+func TestGatewayDoesNotSuspectLivePeersWithManySlowCalls(t *testing.T) {
+	const nodeCount, callsPerTick = 900, 30
+	for name, deadCount := range map[string]domain.NodeID{"all live": 0, "a zone is dead": nodeCount / 3} {
+		t.Run(name, func(t *testing.T) {
+			w, view := world.New(1), cluster.NewView()
+			t.Cleanup(w.Close)
+			state := &cluster.State{Version: 1, Nodes: []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleGateway}}}}
+			node, lastLiveID, pingCount := w.StartNode(1), nodeCount-deadCount, 0
+			for id := domain.NodeID(2); id <= nodeCount; id++ {
+				state.Shards = append(state.Shards, cluster.Shard{ID: domain.ShardID(id), Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, id)}}})
+				w.StartNode(id)
+			}
+			w.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+				if from == 1 {
+					pingCount++
+				}
+				return to <= lastLiveID
+			}
+			view.Publish(state)
+			node.Run(func() { StartProber(node.Loop, view) })
+			const tickCount = 100
+			for tick := range tickCount {
+				for index := range callsPerTick {
+					node.Loop.GetPath(domain.NodeID(2 + (tick*callsPerTick+index)%(nodeCount-1))).ExpectReply()
+				}
+				w.RunFor(tickInterval)
+				for id := domain.NodeID(2); id <= lastLiveID; id++ {
+					require.False(t, node.Loop.GetPath(id).IsSilent(), "node %d in tick %d", id, tick)
+				}
+			}
+			require.LessOrEqual(t, pingCount, tickCount*(callsPerTick+maxPingedCount+1))
+		})
+	}
+}
