@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 func init() { registerFaults([]fault{{name: "index changes", inject: injectIndexChanges}}) }
@@ -42,7 +43,7 @@ func changeIndex(s *simulation, task *eventloop.Task) {
 	}
 }
 
-// injectIndexChanges builds an index anew while its keys are written and listed, at the present and at earlier revisions.
+// injectIndexChanges builds an index anew while its keys are written, listed and watched, at the present and at earlier revisions.
 func injectIndexChanges(s *simulation, task *eventloop.Task) bool {
 	request := drawIndexRequest(s)
 	index, err := request.ResolveIndex(s.getState().GetLayout())
@@ -63,7 +64,36 @@ func injectIndexChanges(s *simulation, task *eventloop.Task) bool {
 		listByIndex(s, index, drawElement(s.random, revisions...))
 		task.Sleep(s.world.DrawDuration(0, 10*time.Millisecond))
 	}
+	replayByIndex(s, task, index, revisions[1])
 	return true
+}
+
+// replayByIndex resumes watches after more writes, from revisions before and after the index became complete.
+func replayByIndex(s *simulation, task *eventloop.Task, index domain.Index, earlierRevision domain.Revision) {
+	task.Sleep(200 * time.Millisecond)
+	revisions := []domain.Revision{earlierRevision, s.clients.history.GetFloor()}
+	for range 20 {
+		s.clients.scheduleRequestsInSpan(index.GetSpan())
+	}
+	task.Sleep(s.world.DrawDuration(0, 3*time.Second))
+	if s.isStopping || s.clients.isCheckingRecovery || !s.clients.hasClients {
+		return
+	}
+	w := &watchStream{}
+	for range 4 {
+		record := s.clients.history.AddWatch(index.GetSpan(), drawElement(s.random, revisions...))
+		record.Hint = drawIndexedHint(s, index)
+		record.MayOmit = newOmissionTest(record.Hint)
+		w.watches = append(w.watches, record)
+	}
+	s.clients.connectStream(w)
+	s.clients.callStream(w, (*watch.Stream).RequestProgress)
+	task.Sleep(300 * time.Millisecond)
+	s.clients.disconnectStream(w)
+}
+
+func drawIndexedHint(s *simulation, index domain.Index) *selector.Hint {
+	return &selector.Hint{Requirements: []selector.Requirement{{Attribute: index.GetAttribute(), Values: []string{drawElement(s.random, attributeValues...)}}}}
 }
 
 func listByIndex(s *simulation, index domain.Index, revision domain.Revision) {
@@ -71,6 +101,5 @@ func listByIndex(s *simulation, index domain.Index, revision domain.Revision) {
 	if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping || s.clients.isCheckingRecovery || !s.clients.hasClients {
 		return
 	}
-	hint := &selector.Hint{Requirements: []selector.Requirement{{Attribute: index.GetAttribute(), Values: []string{drawElement(s.random, attributeValues...)}}}}
-	s.clients.listPages(p, gateway.ListRequest{Span: keyspace.NewPrefixSpan(index.Prefix), Revision: revision, Hint: hint})
+	s.clients.listPages(p, gateway.ListRequest{Span: keyspace.NewPrefixSpan(index.Prefix), Revision: revision, Hint: drawIndexedHint(s, index)})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 )
 
 // Index defines an index of the objects under Prefix by one label or field. Every shard keeps it for its own keys.
@@ -31,6 +32,11 @@ func (m Index) GetSpan() keyspace.Span { return keyspace.NewPrefixSpan(m.Prefix)
 // GetAttribute returns the indexed label or field.
 func (m Index) GetAttribute() kubeobject.Attribute {
 	return kubeobject.Attribute{IsLabel: m.IsLabel, Name: m.Name}
+}
+
+// CanServe reports whether the index, once complete, finds the keys of span that may meet requirement.
+func (m Index) CanServe(span keyspace.Span, requirement *selector.Requirement) bool {
+	return requirement.Attribute == m.GetAttribute() && !requirement.IsNegated && m.GetSpan().ContainsSpan(span)
 }
 
 // GetKind returns "label" or "field".

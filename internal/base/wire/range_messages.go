@@ -169,6 +169,9 @@ type ChangesRequest struct {
 	IsUrgent bool
 	// IsForBackup omits Event.Previous, and requests the reply's Elapsed and Hidden.
 	IsForBackup bool
+	// Hint requests only the events of the keys that an index proposes. A replica that has no index for After, or too
+	// many such keys, declines: it replies with Through equal to After.
+	Hint *selector.Hint
 }
 
 // Code implements codec.Coder.
@@ -185,6 +188,7 @@ func (m *ChangesRequest) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version6, m.IsForBackup) {
 		c.CodeBool(&m.IsForBackup)
 	}
+	codeHint(c, &m.Hint)
 }
 
 // GetKind implements Message.

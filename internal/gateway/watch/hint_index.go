@@ -216,13 +216,17 @@ func (m *indexMembership) findCandidate(log *merge.Log, start int) int {
 	return max(start, log.FindIndexAfter(next-1))
 }
 
-// findPrecedingTopic returns the most advanced topic of span whose replay will reach position, unless waiting for that
-// would more than triple the replay from position to knownRevision.
+// openSharedReplay is openTopic for a watcher with a hint. It prefers the most advanced topic of span whose replay will reach
+// position, unless waiting for that would more than triple the replay from position to the present.
 //
-// A watcher with a hint is sent few events, so its replay costs only the reads of its topic. Thousands of them resume
+// Such a watcher is sent few events, so its replay costs only the reads of its topic. Thousands of them resume
 // at once, each at another revision, when an API server restarts.
-func (h *Hub) findPrecedingTopic(span keyspace.Span, position, knownRevision domain.Revision) *topic {
-	return selectTopic(h.listSearchedTopics(span), func(t *topic) bool {
-		return !t.isDeferred() && t.Log.After <= position && position-t.Log.Through <= 2*(knownRevision-position) && t.hasLiveWatcher()
-	})
+func (h *Hub) openSharedReplay(span keyspace.Span, position domain.Revision) *topic {
+	maxDistance := 2 * max(h.revisions.GetKnownRevision()-position, 0)
+	if preceding := selectTopic(h.listSearchedTopics(span), func(t *topic) bool {
+		return !t.isDeferred() && t.Log.After <= position && position-t.Log.Through <= maxDistance && t.hasLiveWatcher()
+	}); preceding != nil {
+		return preceding
+	}
+	return h.openTopic(span, position)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
@@ -45,6 +46,10 @@ func (m *model) commitChange(namespace int, previous, current []byte) {
 	m.commitEvents(event)
 }
 
+func (m *model) addDefaultIndexes() {
+	m.updateState(func(state *cluster.State) { state.KeyPrefix, state.FormatVersion = "/registry", codec.Version6 })
+}
+
 func (m *model) drawHint() *selector.Hint {
 	hint := &selector.Hint{APIVersion: []string{"", "", "v1", "v2"}[m.Random.IntN(4)]}
 	for range 1 + m.Random.IntN(2) {
@@ -63,6 +68,10 @@ func (m *model) drawHint() *selector.Hint {
 func TestHintedWatchesReceiveExactlyTheirEvents(t *testing.T) {
 	for seed := range uint64(20) {
 		m := newModel(t, seed, Options{BufferBytes: []int64{0, 64 << 10}[seed%2], ProgressInterval: 50 * time.Millisecond})
+		if seed%3 > 0 {
+			m.addDefaultIndexes()
+			m.declineProbability, m.maxReplyEventCount = 0.05, 20
+		}
 		clients := []*client{m.openClient(), m.openClient()}
 		drawValue := func() []byte {
 			if m.Random.IntN(30) == 0 {
@@ -127,23 +136,63 @@ func TestEventCostIsIndependentOfOtherNodesWatches(t *testing.T) {
 	require.Equal(t, costs[2], costs[1000])
 }
 
-func TestHintedWatchesShareTheirReplays(t *testing.T) {
-	const eventCount, watchCount = 2000, 200
-	m := newModel(t, 1, Options{})
-	for index := range eventCount {
-		m.commitChange(2, nil, encodePod(index%watchCount, 0))
+const resumedEventCount, resumedWatchCount = 2000, 200
+
+// resumeNodeWatches starts a watch for each node at a random earlier revision, one in each interval, and requires all their events.
+func (m *model) resumeNodeWatches(interval time.Duration) *client {
+	for index := range resumedEventCount {
+		m.commitChange(2, nil, encodePod(index%resumedWatchCount, 0))
 	}
 	m.knownRevision, m.readDelay, m.maxReplyEventCount = m.revision, 10*time.Millisecond, 100
 	c := m.openClient()
-	for node := range watchCount {
+	for node := range resumedWatchCount {
 		c.create(Request{Span: typeSpan, Hint: newNodeHint(node), StartRevision: 2 + m.revision*domain.Revision(m.Random.IntN(100))/101})
-		m.RunFor(time.Millisecond)
+		m.RunFor(interval)
 	}
 	m.RunFor(10 * time.Second)
 	c.requireComplete()
-	require.Less(t, m.readEventCount, watchCount*eventCount/20)
-	// A watcher that joins a log visits only its own events.
-	require.Less(t, m.hub.attributes.cost, 10*m.readEventCount)
+	return c
+}
+
+func TestHintedWatchesShareTheirReplays(t *testing.T) {
+	for _, hasDeclinedIndex := range []bool{false, true} {
+		m := newModel(t, 1, Options{})
+		if hasDeclinedIndex {
+			m.addDefaultIndexes()
+			m.declineProbability = 1
+		}
+		m.resumeNodeWatches(time.Millisecond)
+		require.Less(t, m.readEventCount, resumedWatchCount*resumedEventCount/20)
+		// A watcher that joins a log visits only its own events.
+		require.Less(t, m.hub.attributes.cost, 10*m.readEventCount)
+	}
+}
+
+func TestIndexedReplaysReadOnlyTheirEventsAndEndInOneTopic(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.addDefaultIndexes()
+	c := m.resumeNodeWatches(time.Second / maxIndexedReplayRate)
+	require.EqualValues(t, m.hub.statistics.DeliveredEvents, m.readEventCount)
+	require.Equal(t, m.hub.topicsBySpan[typeSpan], m.hub.topics)
+	require.Len(t, m.hub.topics, 1)
+	m.commitChange(2, encodePod(0, 0), encodePod(1, 0))
+	m.RunFor(settleTime)
+	c.requireComplete()
+}
+
+func TestBurstOfResumedWatchesGetsALimitedNumberOfIndexedReplays(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.addDefaultIndexes()
+	m.commitChange(2, nil, encodePod(0, 0))
+	m.knownRevision, m.readDelay = m.revision, time.Second
+	c := m.openClient()
+	for node := range 10 * maxIndexedReplayRate {
+		c.create(Request{Span: typeSpan, Hint: newNodeHint(node), StartRevision: 2})
+	}
+	require.Len(t, m.hub.topicsBySpan[typeSpan], 1)
+	require.InDelta(t, maxIndexedReplayRate, len(m.hub.topics), 2)
+	m.RunFor(10 * time.Second)
+	c.requireComplete()
 }
 
 func TestEventWithoutItsCompactedPreviousValuePasses(t *testing.T) {

@@ -166,7 +166,7 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 	g := s.ListGaps()[index]
 	request := wire.ChangesRequest{
 		Span: s.route.Span, After: g.After, Through: g.Through, Closed: g.Through, CompactRevision: h.state.CompactRevision,
-		MaxBytes: s.getReplyLimit(s.readWidth > 0), IsUrgent: scheduler.isUrgent,
+		MaxBytes: s.getReplyLimit(s.readWidth > 0), IsUrgent: scheduler.isUrgent, Hint: t.hint,
 	}
 	h.statistics.HistoryReads++
 	expectedBytes := request.MaxBytes
@@ -177,7 +177,7 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 		reply, readSpan := h.readChanges(task, request)
 		// readSpan is narrower if the route has been split, and the source is about to be replaced.
 		isValid := reply.Status == wire.StatusOK && reply.Through > request.After && readSpan == request.Span
-		if !isValid && reply.Status != wire.StatusCompacted {
+		if !isValid && reply.Status != wire.StatusCompacted && !t.isIndexedReplay() {
 			task.Sleep(historyRetryDelay)
 		}
 		g.Read.(*historyRead).release()
@@ -188,6 +188,8 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 			s.FillGap(g, reply.Events, reply.Through)
 			// An eviction must not come between the last necessary reply and its delivery.
 			t.mergeEvents()
+		} else if t.isIndexedReplay() {
+			t.changeState(deferSources)
 		} else if reply.Status == wire.StatusCompacted {
 			t.visitWatchers(func(w *watcher) { w.handleCompaction(request.After, reply.CompactRevision) })
 			h.admission.expireDeferredWatchers(t.span, request.After, reply.CompactRevision)

@@ -9,7 +9,8 @@
 //     and moves.
 //   - A topic merges the sources that cover a span, once, into a gapless log. A watcher is a revision in that
 //     log. One that is below the log gets a topic of its own, until the two meet. Package merge orders the
-//     events; topicState, admission and the retention limits decide only where they come from, and when.
+//     events; topicState, admission and the retention limits decide only where they come from, and when. A resumed
+//     watcher with a hint may first get an indexed replay, a topic that has only its own events.
 //   - A Stream carries the responses of many watchers to one client, under flow control.
 //
 // A topic releases an event once all its feeds have reached that revision. A lagging feed reaches it through a demand,
@@ -181,6 +182,8 @@ type Hub struct {
 	watchMemory *watchMemory
 	timeline    revisionTimeline
 	attributes  attributeReader
+	// indexedReplays has a token for each indexed replay that may open.
+	indexedReplays flowcontrol.TokenBucket
 }
 
 // NewHub returns a hub that handles the feed updates of loop.
@@ -188,7 +191,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
 		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demands: newDemandQueue(loop),
-		sharedEvents: map[sharedEventKey]*sharedEvent{},
+		sharedEvents: map[sharedEventKey]*sharedEvent{}, indexedReplays: flowcontrol.TokenBucket{Capacity: maxIndexedReplayRate},
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
@@ -287,7 +290,9 @@ func (h *Hub) mergeChangedTopics() {
 	for index := 0; index < len(h.changedTopics); index++ {
 		t := h.changedTopics[index]
 		t.isChanged = false
-		t.mergeEvents()
+		if t.mergeEvents(); t.isIndexedReplay() {
+			t.finishIndexedReplay()
+		}
 		t.limitSize()
 		t.awaitSources()
 		t.prefetchBounds()

@@ -56,6 +56,8 @@ type model struct {
 	replyInterval time.Duration
 	// maxReplyEventCount, if positive, replaces the byte limit of history reads. readEventCount counts their events.
 	maxReplyEventCount, readEventCount int
+	// declineProbability applies to each history read with a hint.
+	declineProbability float64
 }
 
 type modelShard struct {
@@ -259,9 +261,13 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 	if len(reply.Events) > 0 && reply.Events[0].Current.ModRevision < request.CompactRevision {
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.CompactRevision}, route.Span
 	}
+	if request.Hint != nil && m.Random.Float64() < m.declineProbability {
+		return &wire.ChangesReply{Through: request.After}, route.Span
+	}
+	reply.Events = slices.DeleteFunc(reply.Events, func(event domain.Event) bool { return !matchHint(request.Hint, event) })
 	if maxCount := cmp.Or(m.maxReplyEventCount, int(request.MaxBytes)/len(m.value)); len(reply.Events) > maxCount {
 		reply.Through, reply.HasMore = max(reply.Events[0].Current.ModRevision, reply.Events[maxCount].Current.ModRevision-1), true
-		reply.Events = m.selectEvents(route.Span, request.After, reply.Through)
+		reply.Events = slices.DeleteFunc(reply.Events, func(event domain.Event) bool { return event.Current.ModRevision > reply.Through })
 	}
 	m.readEventCount += len(reply.Events)
 	return reply, route.Span

@@ -220,11 +220,10 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	h, isResumed := s.hub, request.StartRevision != 0
 	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
 	var t *topic
-	if request.Hint != nil && request.StartRevision <= headerRevision {
-		t = h.findPrecedingTopic(request.Span, request.StartRevision-1, headerRevision)
-	}
-	if t == nil {
-		t = h.admission.openStartTopic(request.Span, request.StartRevision-1, headerRevision)
+	if position := request.StartRevision - 1; request.Hint != nil && position < headerRevision {
+		t = h.openHintedReplay(request.Span, position, request.Hint)
+	} else {
+		t = h.admission.openStartTopic(request.Span, position, headerRevision)
 	}
 	t.mergeEvents()
 	w := &watcher{

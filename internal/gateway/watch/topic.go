@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
@@ -20,6 +21,8 @@ type topic struct {
 	watchers  []*watcher
 	hints     hintIndex
 	admission admissionRecord
+	// hint is set only in an indexed replay.
+	hint *selector.Hint
 	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
 	hasExcessOverlap bool
 	// extensionOffset is log.EndOffset at the last call of extendOrEndSuspension.

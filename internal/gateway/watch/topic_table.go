@@ -37,13 +37,17 @@ func selectTopic(topics []*topic, isEligible func(*topic) bool) (selected *topic
 	return selected
 }
 
+func (h *Hub) findServingTopic(span keyspace.Span, position domain.Revision) *topic {
+	return selectTopic(h.listSearchedTopics(span), func(t *topic) bool { return !t.isDeferred() && t.canServe(position) })
+}
+
 // openTopic returns the most advanced topic of span that can serve position, or a new one that starts there.
 // Without memory for its sources, the topic is deferred and may start earlier.
 func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
-	siblings := h.listSearchedTopics(span)
-	if selected := selectTopic(siblings, func(t *topic) bool { return !t.isDeferred() && t.canServe(position) }); selected != nil {
+	if selected := h.findServingTopic(span, position); selected != nil {
 		return selected
 	}
+	siblings := h.listSearchedTopics(span)
 	if len(siblings) == 0 || !h.admission.lacksSourceMemory(span) {
 		return h.addTopic(span, position, admitSources)
 	}
@@ -55,6 +59,14 @@ func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
 
 // addTopic opens a topic above position. transition is admitSources or deferSources.
 func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, transition topicTransition) *topic {
+	opened := h.createTopic(span, position)
+	h.topicsBySpan[span] = append(h.topicsBySpan[span], opened)
+	opened.changeState(transition)
+	return opened
+}
+
+// createTopic returns a topic without sources, which no other watcher can find.
+func (h *Hub) createTopic(span keyspace.Span, position domain.Revision) *topic {
 	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
 	for _, t := range h.listSearchedTopics(span) {
 		writes.rate = max(writes.rate, t.writes.rate)
@@ -63,8 +75,7 @@ func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, transition 
 		hub: h, span: span, Merger: h.events.NewMerger(position), writes: writes,
 		admission: admissionRecord{revision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position}},
 	}
-	h.topics, h.topicsBySpan[span] = append(h.topics, opened), append(h.topicsBySpan[span], opened)
-	opened.changeState(transition)
+	h.topics = append(h.topics, opened)
 	return opened
 }
 
@@ -98,7 +109,9 @@ func (h *Hub) closeUnusedTopics() {
 	// The first topic of each span stands for it. Uniting reorders them, and may open others.
 	var spans []keyspace.Span
 	for _, t := range h.topics {
-		if siblings := h.topicsBySpan[t.span]; siblings[0] == t && (len(siblings) > 1 || len(t.watchers) == 0) {
+		if t.isIndexedReplay() {
+			t.finishIndexedReplay()
+		} else if siblings := h.topicsBySpan[t.span]; siblings[0] == t && (len(siblings) > 1 || len(t.watchers) == 0) {
 			spans = append(spans, t.span)
 		}
 	}

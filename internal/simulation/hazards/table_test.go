@@ -54,6 +54,7 @@ var hazards = []hazard{
 	{name: "backfill-misses-updated-key", fault: "index changes"},
 	{name: "index-forgets-replaced-term", fault: "index changes"},
 	{name: "index-omits-opaque-values", fault: "index changes"},
+	{name: "indexed-replay-misses-departed-keys", fault: "index changes"},
 
 	// Disks of another cluster.
 	{name: "cluster-id-not-checked", fault: "foreign disk"},

@@ -136,7 +136,7 @@ func (i *versionIterator) copyChange(c change, values *arena) (domain.StoredVers
 
 // ReadChanges returns the events of the request's span above After and at or below through. It
 // sets Events, Through and HasMore, or else Status and CompactRevision. A reply with HasMore may
-// have no events, but its Through is above After. The error may be ErrRevisionTooLarge.
+// have no events, but its Through is above After unless it declines a hint. The error may be ErrRevisionTooLarge.
 func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revision) (reply *wire.ChangesReply, err error) {
 	v := view{db: s.db}
 	defer v.close(&err)
@@ -173,10 +173,15 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 		}
 		return reader.addEvent(c)
 	}
-	if isKey {
+	switch {
+	case isKey:
 		reply.Through, err = visitKey(&v, query)
-	} else {
+	case request.Hint == nil:
 		reply.Through, err = s.visitLog(&v, &stored, query)
+	case after < compactRevision:
+		reply.Through = after
+	default:
+		reply.Through, err = s.visitIndex(&v, versions, query, request.Hint)
 	}
 	if errors.Is(err, ErrCompacted) {
 		return compacted, nil

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -42,8 +43,8 @@ type indexModel struct {
 	revision, compactRevision domain.Revision
 	catalogVersion            uint64
 	// pendingSteps are read but not applied.
-	pendingSteps     []*objectindex.BackfillStep
-	indexedListCount int
+	pendingSteps                         []*objectindex.BackfillStep
+	indexedListCount, indexedReplayCount int
 }
 
 func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
@@ -196,7 +197,7 @@ func (m *indexModel) checkList() {
 				visible = version
 			}
 		}
-		if view := new(payload.Viewer).ReadView(key, visible.Value); request.Span.ContainsKey(key) && visible.IsLive() && request.Hint.MatchView(&view) {
+		if request.Span.ContainsKey(key) && matchVersion(request.Hint, visible) {
 			expected = append(expected, fmt.Sprintf("%q at %d", key, visible.ModRevision))
 		}
 	}
@@ -219,12 +220,50 @@ func (m *indexModel) checkList() {
 	require.Equal(m.t, expected, actual, "list at revision %d with %+v", request.Revision, request.Hint)
 }
 
+// checkReplay requires that the replies for a hint have each event that it matches, unless one of them declines.
+func (m *indexModel) checkReplay() {
+	hint, replica := m.drawHint(), drawItem(m.random, m.replicas[:]...)
+	request := wire.ChangesRequest{
+		Span:  keyspace.NewPrefixSpan(drawItem(m.random, m.drawNamespace(), indexedPrefix)),
+		After: max(m.revision-domain.Revision(m.random.IntN(drawItem(m.random, 30, 300))), 0),
+	}
+	unfiltered, err := replica.ReadChanges(&request, m.revision)
+	require.NoError(m.t, err)
+	var events []domain.Event
+	request.Hint, request.MaxBytes = hint, drawItem[int64](m.random, 1, 1000, 0)
+	for request.After < m.revision {
+		reply, err := replica.ReadChanges(&request, m.revision)
+		require.NoError(m.t, err)
+		if reply.Through <= request.After {
+			require.Empty(m.t, reply.Events)
+			return
+		}
+		events, request.After = append(events, reply.Events...), reply.Through
+	}
+	require.Equal(m.t, wire.StatusOK, unfiltered.Status)
+	isOmittable := func(event domain.Event) bool {
+		return !matchVersion(hint, event.Current) && !matchVersion(hint, event.Previous)
+	}
+	// The histories that replaceSpan imports repeat the revisions of other keys.
+	expected := slices.SortedFunc(slices.Values(slices.DeleteFunc(unfiltered.Events, isOmittable)), func(a, b domain.Event) int {
+		return cmp.Or(cmp.Compare(a.Current.ModRevision, b.Current.ModRevision), cmp.Compare(a.Current.Key, b.Current.Key))
+	})
+	require.Equal(m.t, expected, slices.Collect(slices.Values(slices.DeleteFunc(events, isOmittable))), "replay with %+v", hint)
+	m.indexedReplayCount += min(len(expected), 1)
+}
+
+func matchVersion(hint *selector.Hint, version domain.KeyValue) bool {
+	view := new(payload.Viewer).ReadView(version.Key, version.Value)
+	return version.IsLive() && hint.MatchView(&view)
+}
+
 func (m *indexModel) runStep() {
 	switch number := m.random.IntN(100); {
 	case number < 35:
 		m.writeVersions()
 	case number < 70:
 		m.checkList()
+		m.checkReplay()
 	case number < 82:
 		m.continueBackfill()
 	case number < 85:
@@ -268,8 +307,8 @@ func (m *indexModel) checkFinalRecords() {
 	}
 }
 
-func TestIndexedListEqualsFilteredHistory(t *testing.T) {
-	indexedListCount := 0
+func TestIndexedReadsEqualFilteredHistory(t *testing.T) {
+	indexedListCount, indexedReplayCount := 0, 0
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &indexModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: map[string][]domain.KeyValue{}}
@@ -282,8 +321,9 @@ func TestIndexedListEqualsFilteredHistory(t *testing.T) {
 			m.checkFinalRecords()
 			m.replicas[0].closeDatabase()
 			m.replicas[1].closeDatabase()
-			indexedListCount += m.indexedListCount
+			indexedListCount, indexedReplayCount = indexedListCount+m.indexedListCount, indexedReplayCount+m.indexedReplayCount
 		})
 	}
 	require.Greater(t, indexedListCount, 500)
+	require.Greater(t, indexedReplayCount, 200)
 }

@@ -16,7 +16,7 @@ import (
 // maxTermCount bounds the terms that one requirement reads. With more, its index is not used.
 const maxTermCount = 2 * selector.MaxValueCount
 
-// Cursor lists the candidates of a hint in key order: a superset of the keys whose version at a revision matches it.
+// Cursor lists the candidates of a hint in key order: a superset of the keys that match it at a revision or at any later one.
 type Cursor struct {
 	iterator *engine.Iterator
 	span     keyspace.Span
@@ -50,11 +50,11 @@ func OpenCursor(view View, span keyspace.Span, revision domain.Revision, hint *s
 	c := &Cursor{iterator: iterator, span: span, revision: revision}
 	for _, index := range state.Indexes {
 		isComplete := index.IsComplete() || failpoint.IsEnabled("incomplete-index-is-read")
-		if !isComplete || revision < index.CompleteRevision || !index.Definition.GetSpan().ContainsSpan(span) {
+		if !isComplete || revision < index.CompleteRevision {
 			continue
 		}
 		for _, requirement := range hint.Requirements {
-			if requirement.Attribute != index.Definition.GetAttribute() || requirement.IsNegated {
+			if !index.Definition.CanServe(span, &requirement) {
 				continue
 			}
 			if streams, err := c.listStreams(&index, hint.APIVersion, &requirement); err != nil {
