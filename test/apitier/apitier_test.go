@@ -22,6 +22,7 @@ import (
 var (
 	podCount         = flag.Int("pods", 100_000, "number of pods, a multiple of 200")
 	nodeCount        = flag.Int("nodes", 1000, "number of nodes, each of which watches its pods")
+	volumeCount      = flag.Int("volumes", 0, "number of PersistentVolumes")
 	serverCount      = flag.Int("servers", 4, "API servers of each system")
 	shardCount       = flag.Int("shards", 8, "shards that hold pods")
 	replicaCount     = flag.Int("replicas", 3, "replicas of each shard")

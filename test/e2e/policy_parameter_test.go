@@ -15,14 +15,15 @@ import (
 
 const parameterObjects = `{"apiVersion": "v1", "kind": "List", "items": [
 {"apiVersion": "v1", "kind": "Node", "metadata": {"name": "reserved", "labels": {"role": "parameter"}}},
+{"apiVersion": "discovery.k8s.io/v1", "kind": "EndpointSlice", "metadata": {"namespace": "b", "name": "reserved"}, "addressType": "IPv4"},
 {"apiVersion": "v1", "kind": "Pod", "metadata": {"namespace": "b", "name": "reserved", "labels": {"role": "parameter"}},
   "spec": {"containers": [{"name": "main", "image": "example"}]}}]}`
 
-// policyFormat takes a name, a paramKind and the members of a paramRef. The policy rejects a ConfigMap that has the
+// policyFormat takes a name, a kind, the members of a paramRef and an apiVersion. The policy rejects a ConfigMap that has the
 // name of a parameter and the policy's name as its label "policy". An error in reading the parameters admits it.
 const policyFormat = `{"apiVersion": "v1", "kind": "List", "items": [
 {"apiVersion": "admissionregistration.k8s.io/v1", "kind": "ValidatingAdmissionPolicy", "metadata": {"name": %[1]q}, "spec": {
-  "failurePolicy": "Ignore", "paramKind": {"apiVersion": "v1", "kind": %[2]q},
+  "failurePolicy": "Ignore", "paramKind": {"apiVersion": %[4]q, "kind": %[2]q},
   "matchConstraints": {"objectSelector": {"matchLabels": {"policy": %[1]q}},
     "resourceRules": [{"apiGroups": [""], "apiVersions": ["v1"], "operations": ["CREATE"], "resources": ["configmaps"]}]},
   "validations": [{"expression": "object.metadata.name != params.metadata.name"}]}},
@@ -32,15 +33,16 @@ const policyFormat = `{"apiVersion": "v1", "kind": "List", "items": [
 func TestSharedServerEnforcesPoliciesWithParameters(t *testing.T) {
 	cluster, stock, shared := startServerPair(t, 1)
 	createObjects(t, stock, parameterObjects)
-	policies := []struct{ name, kind, reference string }{
-		{"node-by-name", "Node", `"name": "reserved"`},
-		{"nodes-by-label", "Node", `"selector": {"matchLabels": {"role": "parameter"}}`},
-		{"all-nodes", "Node", `"selector": {}`},
-		{"pod-by-name", "Pod", `"namespace": "b", "name": "reserved"`},
-		{"pods-by-label", "Pod", `"namespace": "b", "selector": {"matchLabels": {"role": "parameter"}}`},
+	policies := []struct{ name, apiVersion, kind, reference string }{
+		{"node-by-name", "v1", "Node", `"name": "reserved"`},
+		{"nodes-by-label", "v1", "Node", `"selector": {"matchLabels": {"role": "parameter"}}`},
+		{"all-nodes", "v1", "Node", `"selector": {}`},
+		{"pod-by-name", "v1", "Pod", `"namespace": "b", "name": "reserved"`},
+		{"pods-by-label", "v1", "Pod", `"namespace": "b", "selector": {"matchLabels": {"role": "parameter"}}`},
+		{"slice-by-name", "discovery.k8s.io/v1", "EndpointSlice", `"namespace": "b", "name": "reserved"`},
 	}
 	for _, policy := range policies {
-		createObjects(t, stock, fmt.Sprintf(policyFormat, policy.name, policy.kind, policy.reference))
+		createObjects(t, stock, fmt.Sprintf(policyFormat, policy.name, policy.kind, policy.reference, policy.apiVersion))
 	}
 	createConfigMap := func(server *kube.APIServer, policyName, name string) error {
 		configMap := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: name, Labels: map[string]string{"policy": policyName}}}

@@ -43,6 +43,9 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	}
 	// With --egress-selector-config-file, upstream has replaced the lookup. The allocators and the leases use this copy.
 	storageFactory.StorageConfig.Transport.EgressLookup = egressLookup
+	if !serverOptions.EnableAggregatorRouting {
+		storeListers.RegisterEndpointSliceInformer(informers)
+	}
 	informers = storeListers.WrapFactory(informers)
 	if storeListers.PodHandler != nil {
 		generic.Authorization.Authorizer = nodegraph.NewAuthorizer(ctx, generic.Authorization.Authorizer, storeListers.PodHandler, storeListers)
@@ -51,6 +54,9 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	builtIn, serviceResolver, initializers, err := app.CreateKubeAPIServerConfig(serverOptions, generic, informers, storageFactory)
 	if err != nil {
 		return nil, err
+	}
+	if !serverOptions.EnableAggregatorRouting {
+		builtIn.ControlPlane.EndpointSliceGetter = storeListers
 	}
 	config, proxyTransport := &app.Config{Options: serverOptions, KubeAPIs: builtIn}, builtIn.ControlPlane.ProxyTransport
 	webhookAuthentication := webhook.NewDefaultAuthenticationInfoResolverWrapper(proxyTransport, generic.EgressSelector, generic.LoopbackClientConfig, generic.TracerProvider)

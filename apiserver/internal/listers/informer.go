@@ -46,7 +46,11 @@ func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) ser
 	for resource, object := range objectsByResource {
 		factory.InformerFor(object, func(client kubernetes.Interface, _ time.Duration) cache.SharedIndexInformer {
 			l.loopbackClient = client
-			return &informer{listers: l, indexer: indexer{reader: reader{l.findStore, resource}}}
+			replaced := &informer{resource: resource, indexer: indexer{reader: reader{l.findStore, resource}}}
+			if resource == podResource {
+				replaced.handler = &l.PodHandler
+			}
+			return replaced
 		})
 	}
 	core, admission := factory.Core().V1(), factory.Admissionregistration().V1()
@@ -59,8 +63,10 @@ func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) ser
 // panic through the nil interface, so that a new upstream version cannot rely on them unnoticed.
 type informer struct {
 	cache.SharedIndexInformer
-	listers *Listers
-	indexer indexer
+	resource string
+	indexer  cache.Indexer
+	// handler, unless it is nil, receives the one handler that may be added.
+	handler *cache.ResourceEventHandler
 }
 
 var closedChannel = func() chan struct{} {
@@ -74,14 +80,14 @@ func (i *informer) SetTransform(cache.TransformFunc) error { return nil }
 func (i *informer) RunWithContext(context.Context)         {}
 func (i *informer) HasSynced() bool                        { return true }
 func (i *informer) HasSyncedChecker() cache.DoneChecker    { return i }
-func (i *informer) Name() string                           { return i.indexer.resource }
+func (i *informer) Name() string                           { return i.resource }
 func (i *informer) Done() <-chan struct{}                  { return closedChannel }
 
 func (i *informer) AddEventHandler(handler cache.ResourceEventHandler) (cache.ResourceEventHandlerRegistration, error) {
-	if i.indexer.resource != podResource || i.listers.PodHandler != nil {
+	if i.handler == nil || *i.handler != nil {
 		// Upstream's callers ignore the error.
-		panic(fmt.Sprintf("the informer of %s has no events for the handler %T", i.indexer.resource, handler))
+		panic(fmt.Sprintf("the informer of %s has no events for the handler %T", i.resource, handler))
 	}
-	i.listers.PodHandler = handler
+	*i.handler = handler
 	return i, nil
 }

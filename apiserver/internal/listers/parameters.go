@@ -46,12 +46,14 @@ func (f *parameterFactory) ForResource(resource schema.GroupVersionResource) (in
 	if err != nil {
 		return generic, err
 	}
-	if _, isReplaced := generic.Informer().GetIndexer().(indexer); !isReplaced {
+	switch generic.Informer().GetIndexer().(type) {
+	case indexer, *serviceIndexer:
+		// A factory never restarts an informer, so it must outlive the policy.
+		defer f.parameters.Start(wait.NeverStop)
+		return f.parameters.ForResource(resource)
+	default:
 		return generic, nil
 	}
-	// A factory never restarts an informer, so it must outlive the policy.
-	defer f.parameters.Start(wait.NeverStop)
-	return f.parameters.ForResource(resource)
 }
 
 // WaitForCacheSync makes /readyz of a starting server wait for the parameters too. A later policy must not make all
