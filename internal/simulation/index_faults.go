@@ -17,8 +17,8 @@ import (
 
 func init() { registerFaults([]fault{{name: "index changes", inject: injectIndexChanges}}) }
 
-// indexRefusals answer a change before format version 6, and one that a concurrent change has superseded.
-var indexRefusals = []string{"indexes need format version", "a later admin command"}
+// indexRefusals answer a change before format version 6, one that a concurrent change has superseded, and one without disk space.
+var indexRefusals = []string{"indexes need format version", "a later admin command", "the index does not fit"}
 
 // drawIndexRequest names an index that the hints of the clients can use.
 func drawIndexRequest(s *simulation) admin.IndexRequest {

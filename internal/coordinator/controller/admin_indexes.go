@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
@@ -26,11 +27,54 @@ func (c *adminController) enterIndexScope(task *eventloop.Task, request admin.In
 
 func (c *adminController) addIndex(task *eventloop.Task, request admin.IndexRequest) (admin.Goal, error) {
 	index, err := c.enterIndexScope(task, request)
+	if err == nil && !slices.Contains(c.View.GetState().ListIndexes(), index) {
+		err = c.checkIndexSpace(task, index)
+	}
 	if err != nil {
 		return admin.Goal{}, err
 	}
 	goal := admin.Goal{Index: &index, Warnings: c.listEmptyTargetWarnings(task, admin.Target{Name: request.Resource}, index.GetSpan())}
 	return goal, c.Catalog.ExecuteWithReply(task, goal, catalogstate.SetIndex{Index: index})
+}
+
+// checkIndexSpace fails if index and the incomplete indexes would leave a node nearly full, where its shards refuse new keys.
+func (c *adminController) checkIndexSpace(task *eventloop.Task, index domain.Index) error {
+	c.RefreshIndexUsage(task, append(c.View.GetState().ListIndexes(), index)...)
+	state := c.View.GetState()
+	addedBytes, pendingBytes := map[domain.NodeID]int64{}, map[domain.NodeID]int64{}
+	for _, shard := range state.ListDataShards() {
+		usage := &c.Groups.ObserveShard(shard.ID).Usage
+		added, pending := estimateIndexBytes(usage.Blocks, index), int64(0)
+		for _, other := range usage.Indexes {
+			if !other.IsComplete {
+				pending += estimateIndexBytes(usage.Blocks, other.Definition)
+			}
+		}
+		for _, replica := range shard.ListVoters() {
+			addedBytes[replica.GetNode()] += added
+			pendingBytes[replica.GetNode()] += pending
+		}
+	}
+	usableBytes := c.ListUsableBytes(state)
+	for _, node := range state.Nodes {
+		if byteCount, isKnown := usableBytes[node.ID]; isKnown && addedBytes[node.ID] > max(byteCount-pendingBytes[node.ID], 0) {
+			return fmt.Errorf("the index does not fit on node %d: it needs about %d MiB, and %d MiB remain after the indexes that are being built; add disk space or nodes",
+				node.ID, addedBytes[node.ID]>>20+1, max(byteCount-pendingBytes[node.ID], 0)>>20)
+		}
+	}
+	return nil
+}
+
+// estimateIndexBytes returns the uncompressed size of the two records of each key in the blocks that overlap index.
+func estimateIndexBytes(blocks []wire.Block, index domain.Index) (byteCount int64) {
+	const recordOverheadBytes = 64
+	span := index.GetSpan()
+	for position, block := range blocks {
+		if block.Start < span.End && (position+1 == len(blocks) || blocks[position+1].Start > span.Start) {
+			byteCount += 2 * block.KeyCount * int64(len(block.Start)+recordOverheadBytes)
+		}
+	}
+	return byteCount
 }
 
 func (c *adminController) removeIndex(task *eventloop.Task, request admin.IndexRequest) (removed *domain.Index, err error) {
