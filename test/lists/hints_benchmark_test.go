@@ -96,16 +96,19 @@ func (h *hintBenchmark) measure(name string, run func() string) {
 		h.sumCPUSeconds(status, "gateway")-gateway, h.sumCPUSeconds(status, "storage")-storage, details)
 }
 
-func (h *hintBenchmark) putPod(index int) error {
-	_, err := h.clients[index%len(h.clients)].Put(h.Context(), getPodKey(index), encodePod(index%h.nodeCount, index*7%h.nodeCount))
-	return err
+func (h *hintBenchmark) putPod(index int) (revision int64, err error) {
+	response, err := h.clients[index%len(h.clients)].Put(h.Context(), getPodKey(index), encodePod(index%h.nodeCount, index*7%h.nodeCount))
+	if err != nil {
+		return 0, err
+	}
+	return response.Header.Revision, nil
 }
 
 func (h *hintBenchmark) loadPods() string {
 	const writerCount = 2000
 	runParallel(writerCount, func(writer int) {
 		for index := writer; index < h.podCount; index += writerCount {
-			if !assert.NoError(h, h.putPod(index)) {
+			if _, err := h.putPod(index); !assert.NoError(h, err) {
 				return
 			}
 		}
@@ -147,21 +150,26 @@ func (h *hintBenchmark) readDuring(run func()) string {
 
 const writeRate, writeCount = 2000, 20_000
 
-// writePods updates writeCount pods at writeRate, and returns the revisions before and after.
-func (h *hintBenchmark) writePods() (first, last int64) {
-	getRevision := func() int64 {
-		response, err := h.clients[0].Get(h.Context(), podsPrefix)
-		require.NoError(h, err)
-		return response.Header.Revision
-	}
+type podWrite struct {
+	node     int
+	revision int64
+}
+
+// writePods updates count pods at writeRate.
+func (h *hintBenchmark) writePods(count int) []podWrite {
 	var writers errgroup.Group
-	first, start := getRevision(), time.Now()
-	for index := range writeCount {
+	writes, start := make([]podWrite, count), time.Now()
+	for index := range count {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / writeRate)))
-		writers.Go(func() error { return h.putPod(index * 7919 % h.podCount) })
+		writers.Go(func() (err error) {
+			pod := index * 7919 % h.podCount
+			writes[index].node = pod % h.nodeCount
+			writes[index].revision, err = h.putPod(pod)
+			return err
+		})
 	}
 	require.NoError(h, writers.Wait())
-	return first, getRevision()
+	return writes
 }
 
 // watchNodes opens a watch for each of the first watchCount nodes, on one stream for each gateway. The result waits until each watch has reached
@@ -206,22 +214,41 @@ func (h *hintBenchmark) watchNodes(watchCount int, getStartRevision func(node in
 }
 
 func (h *hintBenchmark) measureWatches() {
-	var first, last int64
 	// The first writes also move the pods of a small cluster to these nodes.
 	h.nodeCount = 40_000
-	h.measure("writes without watches", func() string { h.writePods(); return "" })
+	h.measure("writes without watches", func() string { h.writePods(writeCount); return "" })
 	// The gateways then receive and parse all events, but send almost none.
 	finish := h.watchNodes(len(h.cluster.Endpoints), func(int) int64 { return 0 })
-	h.measure("writes with one node watch on each gateway", func() string { h.writePods(); finish(); return "" })
+	h.measure("writes with one node watch on each gateway", func() string { h.writePods(writeCount); finish(); return "" })
 	finish = h.watchNodes(h.nodeCount, func(int) int64 { return 0 })
 	h.measure(fmt.Sprint("writes with ", h.nodeCount, " node watches"), func() string {
-		first, last = h.writePods()
+		h.writePods(writeCount)
 		ages := finish()
 		require.Len(h, ages, writeCount)
 		return formatLatencies(ages)
 	})
-	time.Sleep(time.Second) // The gateways close their topics.
-	h.measure("resumption of all, each at another revision", func() string {
-		return fmt.Sprint(len(h.watchNodes(h.nodeCount, func(node int) int64 { return first + 1 + (last-first)*int64(node*7919%h.nodeCount)/int64(h.nodeCount) })()), " events")
-	})
+}
+
+// BenchmarkNodeReplays resumes the watches of nodes within 30 s of writes, with and without their index. Run it with -benchtime 1x.
+func BenchmarkNodeReplays(b *testing.B) {
+	h := startHintBenchmark(b)
+	writes := h.writePods(3 * writeCount)
+	getStartRevision := func(node int) int64 { return writes[node*7919%len(writes)].revision }
+	for _, index := range []string{"with", "without"} {
+		// Each stream needs a watch.
+		for _, watchCount := range slices.Repeat([]int{len(h.cluster.Endpoints), h.nodeCount / 40, h.nodeCount / 4}, 3) {
+			expectedCount := 0
+			for _, write := range writes {
+				if write.node < watchCount && write.revision >= getStartRevision(write.node) {
+					expectedCount++
+				}
+			}
+			time.Sleep(time.Second) // The gateways close their topics.
+			h.measure(fmt.Sprintf("%d watches %s the index", watchCount, index), func() string {
+				require.Len(h, h.watchNodes(watchCount, getStartRevision)(), expectedCount)
+				return fmt.Sprint(expectedCount, " events")
+			})
+		}
+		h.cluster.RequireSubcommand(h, "index", "remove", "pods", "--field", "spec.nodeName")
+	}
 }

@@ -105,10 +105,10 @@ func (h *hintBenchmark) writeDuring(run func()) string {
 				_, err = client.Put(h.Context(), "/registry/events/default/"+name, encodeEvent(name), withLease)
 			case index%27 == 0:
 				if _, err = client.Delete(h.Context(), getPodKey(pod)); err == nil {
-					err = h.putPod(pod)
+					_, err = h.putPod(pod)
 				}
 			default:
-				err = h.putPod(pod)
+				_, err = h.putPod(pod)
 			}
 			return err
 		})
