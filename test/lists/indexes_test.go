@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -141,9 +142,15 @@ func TestIndexesStayExactThroughMovesCompactionKillsAndRestore(t *testing.T) {
 	f.Cluster = harness.StartCluster(t, harness.ClusterOptions{ShardCount: 2})
 	f.client = harness.NewClient(t, f.Endpoints)
 	f.RequireSubcommand(t, "restore", path)
+	// A restore does not wait for its indexes, and the status has the last periodic report of each shard.
+	harness.WaitUntil(t, "the restored index is complete", func() error {
+		if status := f.RequireSubcommand(t, "status"); !strings.Contains(status, "pods by label group: complete") {
+			return fmt.Errorf("the status is %s", status)
+		}
+		return nil
+	})
 	f.checkIndexedLists(0)
 
-	require.Contains(t, f.RequireSubcommand(t, "status"), "pods by label group: complete")
 	require.Contains(t, f.RequireSubcommand(t, "index", "remove", "pods", "--label", "group"), "removed")
 	require.Contains(t, f.RequireSubcommand(t, "index", "remove", "pods", "--label", "group"), "no such index")
 	f.checkLists(f.changePods(7, 500))
