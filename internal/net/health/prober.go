@@ -33,8 +33,8 @@ const (
 	// A failed path is pinged after 1/pingIntervalDivisor of its latency, and at least every maxPingInterval.
 	pingIntervalDivisor = 8
 	maxPingInterval     = time.Second
-	// maxPingedCount bounds the peers that are pinged in one tick, so that pings do not add to congestion. The first ping
-	// after a late call is exempt, because the calls bound those. Without it, a slow call would make a live peer silent.
+	// maxPingedCount bounds the peers that are pinged in one tick, so that pings do not add to congestion.
+	// While pings return promptly, the first one after a late call is exempt. Slow calls would otherwise make live peers silent.
 	maxPingedCount = 4
 	// A node with a disk pings at least 1/pingedLinkDivisor of its links in a tick. A coordinator loses the connections of all nodes
 	// when they join, and would otherwise report them as unreachable for half a minute. Gateways are too many for that rate.
@@ -80,6 +80,8 @@ type Prober struct {
 	links     []*link
 	state     *cluster.State
 	peerCount int
+	// wasLastPingPrompt shows that the node's own link is not congested.
+	wasLastPingPrompt bool
 	// pingedCount bounds the due links that are pinged in one tick.
 	pingedCount int
 	// isCoordinator is true while state lists the node as one. That may outlast its role.
@@ -155,7 +157,7 @@ func (p *Prober) runTick() {
 		p.pingPeer(l)
 	}
 	for _, l := range p.links {
-		if !l.hasOpenPing && isLate(&l.Direct) && l.isPingDue(&l.Direct) {
+		if p.wasLastPingPrompt && !l.hasOpenPing && isLate(&l.Direct) && l.isPingDue(&l.Direct) {
 			p.pingDirectPath(l)
 		}
 	}
@@ -239,6 +241,7 @@ func (p *Prober) pingDirectPath(l *link) {
 	p.loop.Ping(l.node, l.node, isLarge, func() {
 		l.Direct.NeedsLargePing = l.Direct.NeedsLargePing && !isLarge
 		l.Direct.RecordPing(sendTime, p.loop.GetTime())
+		p.wasLastPingPrompt = p.loop.GetTime()-sendTime < tickInterval
 	})
 }
 
