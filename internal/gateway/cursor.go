@@ -16,8 +16,6 @@ const (
 	// that follows the list.
 	maxCursorRetention = time.Minute
 	maxCursorCount     = 4096
-	// Lists are concurrent if their responses are less than concurrentListWindow apart.
-	concurrentListWindow = 500 * time.Millisecond
 	// maxCursorsPerKey bounds the search for the cursor of a page.
 	maxCursorsPerKey = 16
 	// getListRate exceeds the speed of a list by at most maxMeasuredSpeedup, or by maxEstimatedSpeedup if it has to
@@ -50,11 +48,6 @@ type cursorTable struct {
 	loop    *eventloop.Loop
 	cursors map[cursorKey][]*cursor
 	count   int
-	// latest has had the last latestCount responses of the lists that prefetch.
-	latest      *cursor
-	latestCount int
-	// latestTime is that of the last of them. Until concurrencyEnd, several such lists are under way.
-	latestTime, concurrencyEnd time.Duration
 }
 
 // recordResponse runs when r has sent its last chunk, which ends with lastKey.
@@ -73,22 +66,9 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 		c.timer = t.loop.RunAfter(min(t.loop.GetTime()-nextPageTimeout-c.startTime, maxCursorRetention), func() { t.removeCursor(key, c) })
 	})
 	c.prefetcher.recordPage(r, skippedCount)
-	if c.servedCount < int64(t.loop.Tuning.Lists.MinConsecutivePages)*r.readCount {
-		return
+	if c.servedCount >= int64(t.loop.Tuning.Lists.MinConsecutivePages)*r.readCount {
+		c.prefetcher.startPages(r, lastKey)
 	}
-	now := t.loop.GetTime()
-	if t.latest != c {
-		if t.latest != nil && now-t.latestTime < concurrentListWindow {
-			t.concurrencyEnd = now + concurrentListWindow
-		}
-		t.latest, t.latestCount = c, 0
-	}
-	t.latestCount, t.latestTime = t.latestCount+1, now
-	// Among other lists, a guess of the client's rotation wastes more than it saves if the replica reads ahead anyway.
-	if now < t.concurrencyEnd && r.fitsSingleScan() && slices.Max(c.prefetcher.strides) > 1 {
-		return
-	}
-	c.prefetcher.startPages(r, lastKey, t.latestCount >= len(c.prefetcher.strides)/2)
 }
 
 // estimateSpan returns about the number of keys in the span of a pinned request and their mean size, or zeros.

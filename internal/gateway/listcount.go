@@ -13,11 +13,22 @@ func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 	return slices.ContainsFunc(routes, func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
 }
 
-// isSingleScan reports whether the list is a later page that one scan can read and count. Its replica has then read
-// it ahead, whichever gateway served the page before.
-func (r *listReader) isSingleScan() bool {
-	return r.isPinned() && !r.isPrefetched && !r.isBulk && r.fitsSingleScan()
+// maxReadAheadPageBytes is the decoded size of the largest page that a replica reads ahead.
+const maxReadAheadPageBytes = 32 << 20
+
+// getPageLimit returns wire.ScanRequest.PageLimit. It is positive for a later page of a list, which its replica has then read
+// ahead, whichever gateway served the page before.
+func (r *listReader) getPageLimit() int64 {
+	limit := r.getLimit()
+	if !r.isPinned() || r.isPrefetched || r.isBulk || r.request.Hint != nil || limit <= r.gateway.loop.Tuning.Lists.SmallKeyCount ||
+		limit > maxReadAheadPageBytes/max(r.keyBytes, keyValueOverhead) || r.request.Limit <= 0 {
+		return 0
+	}
+	return limit
 }
+
+// isSingleScan reports whether the list is a later page that one scan can read and count.
+func (r *listReader) isSingleScan() bool { return r.getPageLimit() > 0 && r.fitsSingleScan() }
 
 func (r *listReader) fitsSingleScan() bool {
 	limit, thresholds := r.getLimit(), r.gateway.loop.Tuning.Lists

@@ -271,6 +271,7 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 		request.MaxBytes = r.estimateStoredBytes(permit.reservation)
 	}
 	request.Revision, request.MinClosed, request.IsPinned, request.KeysOnly = r.snapshot, r.minClosed, r.isPinned(), r.request.IsKeysOnly
+	request.PageLimit = r.getPageLimit()
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if reply.Status == wire.StatusDeleting {
 		return scanResult{}, HiddenRevisionError{reply.PreviousRevision}

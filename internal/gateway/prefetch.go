@@ -10,9 +10,7 @@ import (
 
 const (
 	strideHistoryLength = 8
-	// maxPrefetchDistance is the most consecutive pages that are read for a client with irregular strides.
-	maxPrefetchDistance = 4
-	// With regular strides, the prefetched pages have about prefetchedBytes, which a fast client decodes in the time
+	// The prefetched pages have about prefetchedBytes, which a fast client decodes in the time
 	// of a slow scan. Their number is between minPrefetchedCount and maxPrefetchedCount.
 	prefetchedBytes                        = 16 << 20
 	minPrefetchedCount, maxPrefetchedCount = 2, 8
@@ -56,42 +54,34 @@ func (p *prefetcher) closePagesBefore(remainingCount int64) {
 	})
 }
 
-// predictDistances returns pageCount pages to read, as distances from the last one. Irregular strides leave only
-// the choice of reading every page, also those that go to other gateways, which requires canSpeculate.
-func (p *prefetcher) predictDistances(pageCount int64, canSpeculate bool) (distances []int64) {
-	last, count := p.strides[len(p.strides)-1], int64(len(p.strides))
-	var sum, matchCount int64
-	for _, stride := range p.strides {
-		sum += stride
-		if stride == last {
-			matchCount++
+// findStride returns the distance between the pages that this gateway serves, or zero if it is irregular. A guess would
+// multiply the transfers by the number of gateways, so such a list is read ahead only by its replica.
+func (p *prefetcher) findStride() int64 {
+	last, mismatchCount := p.strides[len(p.strides)-1], 0
+	for _, stride := range p.strides[1:] { // The first page has no predecessor.
+		if stride != last {
+			mismatchCount++
 		}
 	}
-	if matchCount >= count-1 {
-		for index := range pageCount {
-			distances = append(distances, (index+1)*last)
-		}
-	} else if canSpeculate && sum <= maxPrefetchDistance*count {
-		for index := range min(slices.Max(p.strides)+1, maxPrefetchDistance) {
-			distances = append(distances, index+1)
-		}
+	if mismatchCount > len(p.strides)/strideHistoryLength {
+		return 0
 	}
-	return distances
+	return last
 }
 
 // startPages reads ahead of the response of r, which ends with lastKey, as far as the gateway has spare memory.
 // The pages queue like any others. A list without a queued page would lose its turns while its client decodes.
-func (p *prefetcher) startPages(r *listReader, lastKey string, canSpeculate bool) {
+func (p *prefetcher) startPages(r *listReader, lastKey string) {
 	g, request := r.gateway, r.request
-	state := g.getState()
-	if r.readCount >= r.count || r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
+	state, stride := g.getState(), p.findStride()
+	if stride == 0 || r.readCount >= r.count || r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
 		return
 	}
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot
 	// A client that abandons its list wastes no more pages than it has read.
 	pageCount := max(min(prefetchedBytes/r.readBytes, int64(len(p.strides))), minPrefetchedCount)
-	for _, distance := range p.predictDistances(pageCount, canSpeculate) {
-		skipCount := (distance - 1) * request.Limit
+	for index := range pageCount {
+		skipCount := ((index+1)*stride - 1) * request.Limit
 		remainingCount := r.count - r.readCount - skipCount
 		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {
 			continue

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
@@ -116,18 +115,18 @@ func TestRecoveryInvalidatesASpeculativePage(t *testing.T) {
 }
 
 // Each page arrives on another connection, and other gateways serve the pages in between.
-func TestPagesArePrefetchedForAnyRotationOverGateways(t *testing.T) {
+func TestPagesArePrefetchedForARegularRotationOverGateways(t *testing.T) {
 	const pageSize, warmupCount = 150, 5
-	for _, strides := range [][]int{{1}, {2}, {5}, {1, 3, 2}} {
+	for _, stride := range []int{1, 2, 5} {
 		s := newSyntheticStore(t, Options{}, newIncompressibleValue())
-		for index, first := 0, 1; first < len(s.keyValues); index, first = index+1, first+pageSize*strides[index%len(strides)] {
+		for index, first := 0, 1; first < len(s.keyValues); index, first = index+1, first+pageSize*stride {
 			request := ListRequest{Client: ClientID(index), Span: podsSpan, Limit: pageSize, Revision: syntheticRevision}
 			request.Span.Start = s.keyValues[first-1].Key + "\x00"
 			call := s.runList(request)
 			require.NoError(t, call.err)
 			require.Equal(t, min(pageSize, len(s.keyValues)-first), call.keyCount)
 			if index >= warmupCount {
-				require.Equal(t, 2*time.Millisecond, call.endTime-call.startTime, "request %d with strides %v", index, strides)
+				require.Equal(t, 2*time.Millisecond, call.endTime-call.startTime, "request %d with stride %d", index, stride)
 			}
 			s.RunFor(10 * time.Millisecond)
 		}
@@ -176,17 +175,12 @@ func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {
 	s.waitForLists(calls...)
 }
 
-func TestConcurrentListsThatRotateAreNotPrefetched(t *testing.T) {
+func TestListThatRotatesIrregularlyIsNotPrefetched(t *testing.T) {
 	const pageSize = 100
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
-	var scanCount int
-	for pageIndex := 0; pageIndex < 60; pageIndex += 2 + pageIndex%3 {
-		for _, revision := range []domain.Revision{syntheticRevision, syntheticRevision - 1} {
-			request := s.getSizedPageRequest(pageIndex, pageSize)
-			request.Revision, scanCount = revision, s.scanCount
-			s.measureList(request)
-			s.RunFor(20 * time.Millisecond)
-		}
+	for index, pageIndex := 0, 0; pageIndex < 60; index, pageIndex = index+1, pageIndex+1+index%3 {
+		s.measureList(s.getSizedPageRequest(pageIndex, pageSize))
+		require.Zero(t, s.gateway.GetStatistics().ListBytes, "after page %d", pageIndex)
+		s.RunFor(20 * time.Millisecond)
 	}
-	require.Equal(t, 1, s.scanCount-scanCount, "the scans of the last page")
 }

@@ -15,19 +15,12 @@ import (
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
-	sendPage := func(reply wire.ShardReply, releaseSlot func()) {
-		r.sendScanResult(caller, reply, releaseSlot)
-		if scanned, isScanned := reply.(*wire.ScanReply); isScanned {
-			r.readNextPage(request, scanned)
-		}
+	sendPage := func(reply wire.ShardReply, releaseSlot func()) { r.sendScanResult(caller, reply, releaseSlot) }
+	if request.PageLimit > 0 && request.IsPinned && request.Hint == nil {
+		r.readListPage(request, sendPage)
+	} else {
+		r.runScan(request, sendPage)
 	}
-	r.takeNextPage(request, func(reply *wire.ScanReply) {
-		if reply == nil {
-			r.runScan(request, sendPage)
-		} else {
-			sendPage(reply, func() {})
-		}
-	})
 }
 
 func (r *replica) runScan(request *wire.ScanRequest, done scanCallback) {

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -45,53 +47,58 @@ func TestScanFlowsGetEqualTime(t *testing.T) {
 	require.Positive(t, usedTimes["single"])
 }
 
-// prepareList stores 10 keys, and returns the request for the first 3 and a function that sends it and then advances it.
-func prepareList(c *testCluster) (*wire.ScanRequest, func() wire.ShardReply) {
-	node := c.followers[0]
-	node.Loop.Tuning.Lists.SmallKeyCount = 1
-	request := &wire.ScanRequest{Target: testTarget, Span: testSpan, Limit: 3, WithCount: true, IsPinned: true}
-	for index := range 10 {
+// prepareList stores 20 keys, and returns the request for the first page of 3.
+func prepareList(c *testCluster) wire.ScanRequest {
+	request := wire.ScanRequest{Target: testTarget, Span: testSpan, Limit: 3, PageLimit: 3, WithCount: true, IsPinned: true}
+	for index := range 20 {
 		put := c.newPutRequest()
-		put.Key += strconv.Itoa(index)
+		put.Key += strconv.Itoa(10 + index)
 		request.Revision = c.callNode(c.leader, put).(*wire.WriteReply).Revision
 	}
-	return request, func() wire.ShardReply {
-		reply := c.callNode(node, request)
-		if page, isPage := reply.(*wire.ScanReply); isPage && page.HasMore {
-			request.Span.Start = page.GetNextKey()
-		}
-		c.RunFor(100 * time.Millisecond)
-		return reply
-	}
+	return request
+}
+
+func (c *testCluster) readPage(request wire.ScanRequest) *wire.ScanReply {
+	reply := c.callNode(c.followers[0], &request).(*wire.ScanReply)
+	c.RunFor(10 * time.Millisecond)
+	reply.Elapsed = 0
+	return reply
 }
 
 func TestLaterPagesOfAListAreReadAhead(t *testing.T) {
 	c := startCluster(t)
-	_, readPage := prepareList(c)
-	scans := &c.followers[0].service.scans
-	for index := 0; index < 10; index += 3 {
-		reply := readPage().(*wire.ScanReply)
-		require.Len(t, reply.KeyValues, min(3, 10-index))
-		require.Equal(t, testKey+strconv.Itoa(index), reply.KeyValues[0].Key)
-		require.EqualValues(t, 10-index, reply.Count)
-		require.Equal(t, index < 9, reply.HasMore)
-		switch index {
-		case 3:
-			scans.freeSlots = 0 // The third page must need no slot.
-		case 6:
-			c.followers[0].Run(scans.releaseSlot)
-		}
+	request, scans := prepareList(c), &c.followers[0].service.scans
+	request.Span.Start = c.readPage(request).GetNextKey()
+	for index := 3; index < 20; index += 3 {
+		scans.freeSlots-- // The page must need no slot.
+		reply := c.readPage(request)
+		require.Len(t, reply.KeyValues, min(3, 20-index))
+		require.Equal(t, testKey+strconv.Itoa(10+index), reply.KeyValues[0].Key)
+		require.EqualValues(t, 20-index, reply.Count)
+		require.Equal(t, index < 18, reply.HasMore)
+		request.Span.Start = reply.GetNextKey()
+		c.followers[0].Run(scans.releaseSlot)
+		c.RunFor(10 * time.Millisecond)
 	}
-	require.Empty(t, c.followers[0].service.nextPages)
 }
 
-func TestUnrequestedPageExpires(t *testing.T) {
-	c := startCluster(t)
-	request, readPage := prepareList(c)
-	readPage()
-	request.Revision--
-	require.EqualValues(t, 6, readPage().(*wire.ScanReply).Count, "the page of another revision must not be used")
-	require.Len(t, c.followers[0].service.nextPages, 2)
-	c.RunFor(nextPageTimeout)
-	require.Empty(t, c.followers[0].service.nextPages)
+func TestBufferedRepliesEqualThoseOfScans(t *testing.T) {
+	for _, readAheadBytes := range []int64{0, 1, 400} {
+		c := startCluster(t)
+		request, service, random := prepareList(c), c.followers[0].service, rand.New(rand.NewPCG(1, 2))
+		service.options.ReadAheadBytes, service.options.PageBytes = readAheadBytes, 200
+		lastRevision := request.Revision
+		for index := range 200 {
+			request.Span.Start, request.Revision = testKey+strconv.Itoa(10+index/10+random.IntN(3)), lastRevision-domain.Revision(random.IntN(2))
+			request.SkipCount, request.Limit, request.MaxBytes = random.Int64N(2)*random.Int64N(6), random.Int64N(5), 1+random.Int64N(300)
+			request.WithCount, request.KeysOnly = request.SkipCount == 0 && random.IntN(2) == 0, random.IntN(4) == 0
+			unbuffered := request
+			unbuffered.PageLimit = 0
+			require.Equal(t, c.readPage(unbuffered), c.readPage(request), "request %+v", request)
+			require.GreaterOrEqual(t, service.getFreeReadAheadBytes(), int64(-100), "a scan exceeds its limit by at most one key")
+		}
+		c.RunFor(listBufferTimeout)
+		require.Empty(t, service.listBuffers)
+		require.Zero(t, service.listBufferBytes)
+	}
 }

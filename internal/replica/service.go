@@ -47,6 +47,8 @@ type Options struct {
 	Cache     *versioncache.Cache
 	// ScanConcurrency bounds the node's concurrent scans and history reads. Zero means one.
 	ScanConcurrency int
+	// ReadAheadBytes bounds the pages of lists that are read before their requests. Zero selects 16 MiB.
+	ReadAheadBytes int64
 	// LoadConcurrency bounds the concurrent jobs that load Cache after a start, and LoadStepCount the steps of each. Zero
 	// means one.
 	LoadConcurrency, LoadStepCount int
@@ -70,10 +72,12 @@ type Service struct {
 	requests   requestMeter
 	scans      scanQueue
 	scanPacer  *scanPacer
-	nextPages  []*nextPage
 	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes
+	// listBufferBytes is the sum of the byteCount of listBuffers.
+	listBuffers     []*listBuffer
+	listBufferBytes int64
 	// entryBuffer is the encoding buffer of all leaders.
 	entryBuffer []byte
 	// idleResponder, if not nil, serves the next request.

@@ -50,12 +50,9 @@ type ScanRequest struct {
 	// Hint lets the replica omit keys. Limit and MaxBytes then apply to the keys that it returns, and it may stop early,
 	// with a ResumeKey. It excludes WithCount and SkipCount.
 	Hint *selector.Hint
-}
-
-// IsListPage reports whether the request is for a later page of a list, with over smallKeyCount keys and its count.
-// The request for the page after it then differs only in Span.Start.
-func (m *ScanRequest) IsListPage(smallKeyCount int64) bool {
-	return m.IsPinned && m.WithCount && m.Limit > smallKeyCount && m.Hint == nil
+	// PageLimit, if positive, is the number of keys in each page of the list that this scan belongs to. The replica then
+	// reads that many further keys ahead. It requires IsPinned and no Hint, and affects only speed.
+	PageLimit int64
 }
 
 // codeHint drops the hint before format version 6.
@@ -84,6 +81,9 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.MinClosed)
 	}
 	codeHint(c, &m.Hint)
+	if c.HasVersion(codec.Version6) {
+		codec.CodeInt(c, &m.PageLimit)
+	}
 }
 
 // GetKind implements Message.

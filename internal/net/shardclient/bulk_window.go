@@ -94,7 +94,7 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	switch typed := request.(type) {
 	case *wire.ScanRequest:
 		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
-		if typed.IsListPage(w.loop.Tuning.Lists.SmallKeyCount) {
+		if typed.PageLimit > 0 {
 			call.affinity = xxhash.Sum64String(strconv.FormatInt(int64(typed.Revision), 10) + typed.Span.End)
 		}
 		if call.maxBytes, call.isCount = typed.MaxBytes, typed.Limit == 0; typed.Limit > wire.MaxSmallLimit {

@@ -164,7 +164,7 @@ func TestAllGatewaysSendThePagesOfAListToOneReplica(t *testing.T) {
 				nodesByRevision[revision] = map[domain.NodeID]bool{}
 				gateway.Loop.StartTask(func(task *eventloop.Task) {
 					for range 5 {
-						client.Scan(task, wire.ScanRequest{Span: firstSpan, Revision: revision, Limit: 500, IsPinned: true, WithCount: true})
+						client.Scan(task, wire.ScanRequest{Span: firstSpan, Revision: revision, Limit: 500, IsPinned: true, PageLimit: 500})
 					}
 				})
 			}

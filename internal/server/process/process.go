@@ -225,7 +225,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
 	options.Shard.LoadConcurrency, options.Shard.LoadStepCount = max(runtime.GOMAXPROCS(0)*7/8, 1), 16
 	options.GetCPUPercent = p.cpu.getPercent
-	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+	options.Shard.ScanConcurrency, options.Shard.ReadAheadBytes = min(max(runtime.GOMAXPROCS(0)/2, 1), 8), min(budget.limit/32, 256<<20)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists
 	watch := &options.Gateway.Watch
