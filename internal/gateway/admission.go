@@ -34,8 +34,7 @@ type slotKind uint8
 const (
 	slotSmall slotKind = iota
 	slotFullSize
-	// slotLong replaces slotFullSize for the pages of long lists. Those end last in a relist storm, so they must
-	// not wait for thousands of short ones.
+	// slotLong replaces slotFullSize for the lists with priority.
 	slotLong
 	slotReadAhead
 	slotKindCount

@@ -16,6 +16,8 @@ const (
 	// that follows the list.
 	maxCursorRetention = time.Minute
 	maxCursorCount     = 4096
+	// A list counts as under way for activeListTimeout after a scan.
+	activeListTimeout = time.Second
 	// maxCursorsPerKey bounds the search for the cursor of a page.
 	maxCursorsPerKey = 16
 	// getListRate exceeds the speed of a list by at most maxMeasuredSpeedup, or by maxEstimatedSpeedup if it has to
@@ -48,6 +50,9 @@ type cursorTable struct {
 	loop    *eventloop.Loop
 	cursors map[cursorKey][]*cursor
 	count   int
+	// A list of longestCount keys was under way at longestTime.
+	longestCount int64
+	longestTime  time.Duration
 }
 
 // recordResponse runs when r has sent its last chunk, which ends with lastKey.
@@ -77,6 +82,22 @@ func (t *cursorTable) estimateSpan(request ListRequest) (count, keyBytes int64) 
 		count, keyBytes = max(count, c.remainingCount), max(keyBytes, c.servedBytes/c.servedCount)
 	}
 	return count, keyBytes
+}
+
+// rankList records that l is under way, and reports whether it has priority: it is long, and has at least half as many keys as
+// the longest list. Its pages are sequential, so a storm ends no sooner than the sum of their latencies.
+func (t *cursorTable) rankList(l *List) (hasPriority bool) {
+	if !l.isLong() {
+		return false
+	}
+	keyCount := l.spanCount
+	for _, c := range t.cursors[cursorKey{l.request.Span.End, l.request.Revision}] {
+		keyCount = max(keyCount, c.initialCount)
+	}
+	if now := t.loop.GetTime(); keyCount >= t.longestCount || now-t.longestTime > activeListTimeout {
+		t.longestCount, t.longestTime = keyCount, now
+	}
+	return 2*keyCount >= t.longestCount
 }
 
 // findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list

@@ -48,7 +48,7 @@ type Options struct {
 	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
 	// that clients have not read. The default is 1 GiB.
 	ListMemoryBytes int64
-	// ScanConcurrency is the number of full-size scans in flight for long lists, and separately for the others.
+	// ScanConcurrency is the number of full-size scans in flight for the longest lists, and separately for the others.
 	// The default is 8.
 	ScanConcurrency int
 	// StallTimeout is how long a client may read nothing of a list while other lists wait for

@@ -108,6 +108,8 @@ type List struct {
 	isBulk bool
 	// spanCount is the number of keys in the span. It is an estimate until they are counted.
 	spanCount int64
+	// hasPriority is the last result of cursorTable.rankList.
+	hasPriority bool
 	// keyBytes is the mean size of the keys in earlier pages, or zero.
 	keyBytes int64
 	isClosed bool
@@ -134,15 +136,20 @@ func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *List {
 	l := &List{gateway: g, request: request, sink: sink, isPrefetched: sink == nil, start: start}
 	l.spanCount, l.keyBytes = g.cursors.estimateSpan(request)
+	l.hasPriority = g.cursors.rankList(l)
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
 }
 
-// isLong reports whether many pages follow this one.
+// isLong reports whether many pages or chunks follow this one.
 func (l *List) isLong() bool {
 	const minPageCount = 8
-	return l.request.Limit > 0 && l.spanCount/l.request.Limit >= minPageCount
+	pageLimit := l.request.Limit
+	if l.request.IsStream {
+		pageLimit = l.gateway.loop.Tuning.Lists.InitialSegmentKeyCount
+	}
+	return pageLimit > 0 && !l.request.IsCountOnly && l.spanCount/pageLimit >= minPageCount
 }
 
 func (l *List) isSpeculative() bool { return l.sink == nil }

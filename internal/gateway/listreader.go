@@ -166,7 +166,7 @@ func (r *listReader) selectMemoryKind(class scanClass) memoryKind {
 		return memoryBulk
 	case class == classSmall && len(r.segments) == 0:
 		return memorySmall
-	case r.isLong():
+	case r.hasPriority:
 		return memoryLong
 	case r.targetCount > r.gateway.loop.Tuning.Lists.InitialSegmentKeyCount:
 		return memoryGrowing
@@ -271,7 +271,8 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 		request.MaxBytes = r.estimateStoredBytes(permit.reservation)
 	}
 	request.Revision, request.MinClosed, request.IsPinned, request.KeysOnly = r.snapshot, r.minClosed, r.isPinned(), r.request.IsKeysOnly
-	request.PageLimit = r.getPageLimit()
+	request.PageLimit, request.HasPriority = r.getPageLimit(), r.hasPriority
+	r.gateway.cursors.rankList(r.List)
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if reply.Status == wire.StatusDeleting {
 		return scanResult{}, HiddenRevisionError{reply.PreviousRevision}

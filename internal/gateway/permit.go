@@ -41,7 +41,7 @@ func (c *account) canStartAtOnce(class scanClass, shard domain.ShardID) bool {
 
 func (c *account) selectSlot(class scanClass) slotKind {
 	slot := classProperties[class].slot
-	if slot == slotFullSize && c.list.isLong() {
+	if slot == slotFullSize && c.list.hasPriority {
 		return slotLong
 	}
 	return slot

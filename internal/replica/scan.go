@@ -25,6 +25,9 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 
 func (r *replica) runScan(request *wire.ScanRequest, done scanCallback) {
 	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
+	if request.HasPriority {
+		queued.expectedDuration, queued.weight = scanStartTime, urgentWeight
+	}
 	if request.Hint != nil {
 		queued.flow.attribute = request.Hint.Requirements[0].Attribute
 	}

@@ -21,7 +21,7 @@ const (
 	keyTime         = 2 * time.Microsecond
 	typicalKeyBytes = 1 << 10
 
-	// urgentWeight gives the history reads of open watches that many times the time of a list.
+	// urgentWeight gives the history reads of open watches, and the scans with priority, that many times the time of a list.
 	urgentWeight = 8
 )
 

@@ -31,7 +31,7 @@ const (
 //   - requests is empty unless isReading is set.
 type listBuffer struct {
 	replica *replica
-	// query is the result of getListQuery. Its Span.Start follows the requests.
+	// query is the result of getListQuery. Its Span.Start and HasPriority follow the requests.
 	query wire.ScanRequest
 	// releaseCount is that of the replica's state before the first scan.
 	releaseCount uint64
@@ -54,7 +54,7 @@ type pageRequest struct {
 // getListQuery returns the fields that all scans of a list share.
 func getListQuery(request *wire.ScanRequest) wire.ScanRequest {
 	query := *request
-	query.Span.Start, query.SkipCount, query.Limit, query.MaxBytes, query.WithCount = "", 0, 0, 0, false
+	query.Span.Start, query.SkipCount, query.Limit, query.MaxBytes, query.WithCount, query.HasPriority = "", 0, 0, 0, false, false
 	return query
 }
 
@@ -69,8 +69,9 @@ func (r *replica) readListPage(request *wire.ScanRequest, done scanCallback) {
 		return b.query.Revision == query.Revision && b.replica == r && getListQuery(&b.query) == query && b.coversKey(request.Span.Start)
 	})
 	if index < 0 {
-		// Half of the memory remains for the lists that have a buffer.
-		if request.Limit <= 0 || len(s.listBuffers) >= maxListBufferCount || s.listBufferBytes > s.getFreeReadAheadBytes() {
+		// Half of the memory remains for the lists that have a buffer or priority.
+		hasCapacity := len(s.listBuffers) < maxListBufferCount && s.listBufferBytes <= s.getFreeReadAheadBytes()
+		if request.Limit <= 0 || (!hasCapacity && (!request.HasPriority || len(s.listBuffers) >= 2*maxListBufferCount)) {
 			r.runScan(request, done)
 			return
 		}
@@ -78,6 +79,7 @@ func (r *replica) readListPage(request *wire.ScanRequest, done scanCallback) {
 		s.listBuffers = append(s.listBuffers, &listBuffer{replica: r, query: query, releaseCount: r.state.ReleaseCount, count: -1})
 	}
 	b := s.listBuffers[index]
+	b.query.HasPriority = request.HasPriority
 	b.timer.Stop()
 	b.requests, b.timer = append(b.requests, pageRequest{request, done}), r.loop.RunAfter(listBufferTimeout, b.close)
 	b.serveRequests()
@@ -130,7 +132,11 @@ func (b *listBuffer) serveRequests() {
 			r.runScan(request.ScanRequest, request.done)
 		}
 	}
-	b.startScan(b.targetLength)
+	if b.count >= 0 && b.targetLength-b.query.PageLimit >= b.count {
+		b.close() // The list has ended.
+	} else {
+		b.startScan(b.targetLength)
+	}
 }
 
 func (b *listBuffer) discardKeysBefore(key string) {

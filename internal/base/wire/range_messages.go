@@ -53,6 +53,8 @@ type ScanRequest struct {
 	// PageLimit, if positive, is the number of keys in each page of the list that this scan belongs to. The replica then
 	// reads that many further keys ahead. It requires IsPinned and no Hint, and affects only speed.
 	PageLimit int64
+	// HasPriority marks a scan of one of the longest lists, which should not wait for those of the others.
+	HasPriority bool
 }
 
 // codeHint drops the hint before format version 6.
@@ -83,6 +85,7 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	codeHint(c, &m.Hint)
 	if c.HasVersion(codec.Version6) {
 		codec.CodeInt(c, &m.PageLimit)
+		c.CodeBool(&m.HasPriority)
 	}
 }
 

@@ -38,18 +38,33 @@ const (
 	signalCount
 )
 
-// bulkWindow admits the calls with large replies. The lists and replays get equal bytes.
+// bulkClass is the priority of a call. A class may fill the window whatever the later ones hold, and may always have one call open.
+type bulkClass uint8
+
+const (
+	// classUrgent replaces the events of a feed.
+	classUrgent bulkClass = iota
+	// classPreferred is a scan with wire.ScanRequest.HasPriority.
+	classPreferred
+	classOrdinary
+	bulkClassCount
+)
+
+// replayWeight gives a replay that many times the bytes of a list. Its backlog grows while it waits, and its pace bounds it.
+const replayWeight = 4
+
+// bulkWindow admits the calls with large replies. The lists of a class get equal bytes.
 type bulkWindow struct {
 	loop  *eventloop.Loop
 	limit *flowcontrol.AdaptiveLimit
-	// usedBytes is the charge of the open calls, and urgentBytes that of the urgent ones among them.
-	usedBytes, urgentBytes int64
+	// usedBytes is the charge of the open calls.
+	usedBytes [bulkClassCount]int64
 	// openCounts has the number of open calls to each node.
 	openCounts map[domain.NodeID]int
 	pageQueues map[pageQueueKey]*pageQueue
 	// While a queue is not empty, timer is pending.
-	waiting, urgent flowcontrol.FairQueue[bulkFlow, *bulkCall]
-	timer           *eventloop.Timer
+	queues [bulkClassCount]flowcontrol.FairQueue[bulkFlow, *bulkCall]
+	timer  *eventloop.Timer
 	// The replies of scans and of history reads each have a fill ratio.
 	scanFillRatio, filteredFillRatio, changesFillRatio float64
 }
@@ -67,7 +82,8 @@ type bulkCall struct {
 	flow      bulkFlow
 	maxBytes  int64
 	fillRatio *float64
-	isUrgent  bool
+	class     bulkClass
+	weight    int64
 	isCount   bool
 	// affinity is a hash that the pages of one list share, or zero. Their replica reads each of them ahead.
 	affinity uint64
@@ -90,10 +106,13 @@ func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
 
 // newCall returns a call for request. It is exempt from the window if the reply is small.
 func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
-	call := &bulkCall{window: w, flow: bulkFlow{shard: request.GetTarget().Shard}}
+	call := &bulkCall{window: w, class: classOrdinary, weight: 1, flow: bulkFlow{shard: request.GetTarget().Shard}}
 	switch typed := request.(type) {
 	case *wire.ScanRequest:
 		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
+		if typed.HasPriority {
+			call.class = classPreferred
+		}
 		if typed.PageLimit > 0 {
 			call.affinity = xxhash.Sum64String(strconv.FormatInt(int64(typed.Revision), 10) + typed.Span.End)
 		}
@@ -104,7 +123,9 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 			}
 		}
 	case *wire.ChangesRequest:
-		call.flow.end, call.isUrgent = typed.Span.End, typed.IsUrgent
+		if call.flow.end, call.weight = typed.Span.End, replayWeight; typed.IsUrgent {
+			call.class = classUrgent
+		}
 		call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
 	}
 	if call.maxBytes <= 0 {
@@ -120,7 +141,7 @@ func (c *bulkCall) start(send func()) {
 		return
 	}
 	c.send = send
-	c.item = c.getQueue().Push(c.flow, c.estimateReplyBytes(), c)
+	c.item = c.window.queues[c.class].Push(c.flow, 1+c.estimateReplyBytes()/c.weight, c)
 	c.window.admitCalls()
 	c.hasWaited = c.item.IsQueued()
 }
@@ -132,13 +153,6 @@ func (c *bulkCall) setNode(node domain.NodeID) {
 	}
 }
 
-func (c *bulkCall) getQueue() *flowcontrol.FairQueue[bulkFlow, *bulkCall] {
-	if c.isUrgent {
-		return &c.window.urgent
-	}
-	return &c.window.waiting
-}
-
 func (c *bulkCall) open() {
 	c.addCharge(c.estimateReplyBytes())
 	c.send()
@@ -146,14 +160,11 @@ func (c *bulkCall) open() {
 
 func (c *bulkCall) addCharge(byteCount int64) {
 	c.chargedBytes += byteCount
-	c.window.usedBytes += byteCount
-	if c.isUrgent {
-		c.window.urgentBytes += byteCount
-	}
+	c.window.usedBytes[c.class] += byteCount
 }
 
 // leaveQueue withdraws a call that has not been sent.
-func (c *bulkCall) leaveQueue() { c.getQueue().Remove(c.item) }
+func (c *bulkCall) leaveQueue() { c.window.queues[c.class].Remove(c.item) }
 
 func (c *bulkCall) estimateReplyBytes() int64 {
 	return 1 + int64(float64(c.maxBytes)*max(*c.fillRatio, minFillRatio))
@@ -174,18 +185,18 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 
 func (w *bulkWindow) admitCalls() {
 	limit := int64(w.limit.GetLimit(w.loop.GetTime()))
-	for w.urgent.GetLength() > 0 && w.urgentBytes+w.urgent.Peek().Value.estimateReplyBytes() <= max(limit, minUrgentBytes) {
-		w.urgent.Pop().open()
-	}
-	for w.waiting.GetLength() > 0 {
-		charge := w.waiting.Peek().Value.estimateReplyBytes()
-		if w.usedBytes > w.urgentBytes && w.usedBytes+charge > limit {
-			break
+	usedBytes, isFull := int64(0), false
+	for class := range bulkClassCount {
+		queue, classLimit := &w.queues[class], limit-usedBytes
+		if class == classUrgent {
+			classLimit = max(limit, minUrgentBytes)
 		}
-		w.waiting.Pop().open()
+		for queue.GetLength() > 0 && (w.usedBytes[class] == 0 || w.usedBytes[class]+queue.Peek().Value.estimateReplyBytes() <= classLimit) {
+			queue.Pop().open()
+		}
+		usedBytes, isFull = usedBytes+w.usedBytes[class], isFull || queue.GetLength() > 0
 	}
-	isFull := w.waiting.GetLength()+w.urgent.GetLength() > 0
-	w.limit.RecordUsage(float64(w.usedBytes), isFull)
+	w.limit.RecordUsage(float64(usedBytes), isFull)
 	if isFull && !w.timer.IsPending() {
 		w.timer = w.loop.RunAfter(flowcontrol.AdjustmentInterval/2, w.admitCalls)
 	}

@@ -132,14 +132,14 @@ func TestCancelledScansReleaseTheBulkWindow(t *testing.T) {
 	s := startSharedLink(t)
 	tasks := s.startScanners(firstSpan, 200)
 	s.RunFor(2 * time.Second)
-	require.Positive(t, s.client.bulk.waiting.GetLength())
+	require.Positive(t, s.client.bulk.queues[classOrdinary].GetLength())
 	s.gateway.Run(func() {
 		for _, task := range tasks {
 			task.Cancel()
 		}
 	})
 	s.RunFor(time.Second)
-	require.Zero(t, s.client.bulk.waiting.GetLength())
+	require.Zero(t, s.client.bulk.queues[classOrdinary].GetLength())
 	require.Zero(t, s.client.bulk.usedBytes)
 }
 
@@ -214,7 +214,7 @@ func TestSlowShardDoesNotDelayThePagesOfAnother(t *testing.T) {
 
 func TestScanThatWaitsForTheBulkWindowEndsAtTheRequestTimeout(t *testing.T) {
 	s := startSharedLink(t)
-	s.client.bulk.usedBytes = 1 << 40
+	s.client.bulk.usedBytes[classOrdinary] = 1 << 40
 	var reply *wire.ScanReply
 	s.gateway.Run(func() {
 		s.gateway.Loop.StartTask(func(task *eventloop.Task) {
@@ -223,5 +223,5 @@ func TestScanThatWaitsForTheBulkWindowEndsAtTheRequestTimeout(t *testing.T) {
 	})
 	require.True(t, s.RunUntil(RequestTimeout+time.Second, func() bool { return reply != nil }))
 	require.Equal(t, wire.StatusUnavailable, reply.Status)
-	require.Zero(t, s.client.bulk.waiting.GetLength())
+	require.Zero(t, s.client.bulk.queues[classOrdinary].GetLength())
 }

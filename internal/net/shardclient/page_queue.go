@@ -37,7 +37,7 @@ type pageQueueKey struct {
 }
 
 func (c *bulkCall) getPageQueue(node domain.NodeID) *pageQueue {
-	w, key := c.window, pageQueueKey{node, c.isUrgent}
+	w, key := c.window, pageQueueKey{node, c.class == classUrgent}
 	if w.pageQueues[key] == nil {
 		w.pageQueues[key] = &pageQueue{loop: w.loop, node: node}
 	}
