@@ -84,7 +84,7 @@ func (t *cursorTable) estimateSpan(request ListRequest) (count, keyBytes int64) 
 	return count, keyBytes
 }
 
-// rankList records that l is under way, and reports whether it has priority: it is long, and has at least half as many keys as
+// rankList records that l is under way, and reports whether it has priority: it is long, and has at least a quarter of the keys of
 // the longest list. Its pages are sequential, so a storm ends no sooner than the sum of their latencies.
 func (t *cursorTable) rankList(l *List) (hasPriority bool) {
 	if !l.isLong() {
@@ -97,7 +97,7 @@ func (t *cursorTable) rankList(l *List) (hasPriority bool) {
 	if now := t.loop.GetTime(); keyCount >= t.longestCount || now-t.longestTime > activeListTimeout {
 		t.longestCount, t.longestTime = keyCount, now
 	}
-	return 2*keyCount >= t.longestCount
+	return 4*keyCount >= t.longestCount
 }
 
 // findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list

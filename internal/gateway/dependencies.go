@@ -19,6 +19,7 @@ type ShardClient interface {
 	Read(key string, done func(*wire.ReadReply))
 	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
 	GetOutageDuration(shard domain.ShardID) time.Duration
+	HasBulkBacklog() bool
 }
 
 // Dependencies are the other components of the node.

@@ -80,6 +80,7 @@ type Gateway struct {
 	dependencies Dependencies
 	options      Options
 	admission    *admission
+	starts       startQueue
 	counts       countCache
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
@@ -111,6 +112,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
+	g.starts.admission = g.admission
 	dependencies.View.AddListener(func(*cluster.State) {
 		g.drainStartupQueue()
 		g.viewChanges.Broadcast()
@@ -137,6 +139,7 @@ func (g *Gateway) GetKnownRevision() domain.Revision {
 // GetStatistics returns the current gauges and counters.
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.admission.getStatistics()
+	statistics.QueuedScans += g.starts.waiting.GetLength()
 	statistics.Watch = g.watches.GetStatistics()
 	return statistics
 }

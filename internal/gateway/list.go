@@ -110,6 +110,8 @@ type List struct {
 	spanCount int64
 	// hasPriority is the last result of cursorTable.rankList.
 	hasPriority bool
+	// hasStarted is set once the list has passed the startQueue.
+	hasStarted bool
 	// keyBytes is the mean size of the keys in earlier pages, or zero.
 	keyBytes int64
 	isClosed bool
@@ -150,6 +152,10 @@ func (l *List) isLong() bool {
 		pageLimit = l.gateway.loop.Tuning.Lists.InitialSegmentKeyCount
 	}
 	return pageLimit > 0 && !l.request.IsCountOnly && l.spanCount/pageLimit >= minPageCount
+}
+
+func (l *List) getNamespace() string {
+	return l.gateway.getState().GetLayout().FindSpanScope(l.request.Span).Namespace
 }
 
 func (l *List) isSpeculative() bool { return l.sink == nil }

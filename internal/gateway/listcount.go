@@ -46,7 +46,7 @@ func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 		return classSmall, 0
 	case limit <= smallKeyCount || span.IsSingleKey():
 		return classSmall, min(limit, smallKeyCount)
-	case r.hasPriority || (r.isSingleScan() && r.spanCount > 0) || r.account.canStartAtOnce(class, routes[0].Shard):
+	case (r.hasPriority && !r.isBulk) || (r.isSingleScan() && r.spanCount > 0) || r.account.canStartAtOnce(class, routes[0].Shard):
 		return class, limit
 	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
 		return classSmall, smallKeyCount

@@ -74,6 +74,9 @@ func (r *listReader) readKeys(task *eventloop.Task) error {
 	if err := r.countParts(task); err != nil {
 		return err
 	}
+	if err := r.awaitStart(task); err != nil {
+		return err
+	}
 	for {
 		if err := r.checkResponseSize(); err != nil {
 			return err
@@ -166,7 +169,7 @@ func (r *listReader) selectMemoryKind(class scanClass) memoryKind {
 		return memoryBulk
 	case class == classSmall && len(r.segments) == 0:
 		return memorySmall
-	case r.hasPriority:
+	case r.hasPriority && !r.request.IsStream:
 		return memoryLong
 	case r.targetCount > r.gateway.loop.Tuning.Lists.InitialSegmentKeyCount:
 		return memoryGrowing

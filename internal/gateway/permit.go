@@ -53,7 +53,7 @@ func (c *account) newPermit(class scanClass, shard domain.ShardID, readsKeys boo
 		account: c, slot: c.selectSlot(class), shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
 		key: flowKey{class: class, client: request.Client, shard: shard, isCountOnly: request.IsCountOnly},
 	}
-	p.key.namespace = c.list.gateway.getState().GetLayout().FindSpanScope(request.Span).Namespace
+	p.key.namespace = c.list.getNamespace()
 	if readsKeys {
 		p.key.memory, p.key.isGrowing = c.memory, c.bufferedBytes > 0
 	}

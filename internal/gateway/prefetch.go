@@ -56,14 +56,11 @@ func (p *prefetcher) closePagesBefore(remainingCount int64) {
 
 // findStride returns the distance between the pages that this gateway serves, or zero if it is irregular. A guess would
 // multiply the transfers by the number of gateways, so such a list is read ahead only by its replica.
-func (p *prefetcher) findStride() int64 {
-	last, mismatchCount := p.strides[len(p.strides)-1], 0
-	for _, stride := range p.strides[1:] { // The first page has no predecessor.
-		if stride != last {
-			mismatchCount++
-		}
-	}
-	if mismatchCount > len(p.strides)/strideHistoryLength {
+// A few equal strides may be chance, which matters if the transfer would delay others.
+func (p *prefetcher) findStride(hasBacklog bool) int64 {
+	last := p.strides[len(p.strides)-1]
+	// The first page has no predecessor.
+	if slices.ContainsFunc(p.strides[1:], func(stride int64) bool { return stride != last }) || (hasBacklog && len(p.strides) < strideHistoryLength) {
 		return 0
 	}
 	return last
@@ -73,7 +70,7 @@ func (p *prefetcher) findStride() int64 {
 // The pages queue like any others. A list without a queued page would lose its turns while its client decodes.
 func (p *prefetcher) startPages(r *listReader, lastKey string) {
 	g, request := r.gateway, r.request
-	state, stride := g.getState(), p.findStride()
+	state, stride := g.getState(), p.findStride(g.starts.waiting.GetLength() > 0 || g.admission.hasBacklog())
 	if stride == 0 || r.readCount >= r.count || r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
 		return
 	}

@@ -54,7 +54,8 @@ type syntheticStore struct {
 	// scanDelay is added to the duration of every scan.
 	scanDelay time.Duration
 	// fetchDelay is added to the duration of every sequencer read.
-	fetchDelay time.Duration
+	fetchDelay     time.Duration
+	hasBulkBacklog bool
 	// skippedCount sums the SkipCount of all scans.
 	skippedCount int64
 
@@ -101,6 +102,8 @@ func (s *syntheticStore) GetOutageDuration(shard domain.ShardID) time.Duration {
 	}
 	return s.outageDuration
 }
+
+func (s *syntheticStore) HasBulkBacklog() bool { return s.hasBulkBacklog }
 
 func (s *syntheticStore) GetCompactRevision() domain.Revision { return 0 }
 

@@ -27,8 +27,8 @@ type scanPacer struct {
 
 	triggerProbe func()
 	isProbing    bool
-	// The lowest of the latest roundTrips is the sample, because only a standing queue delays them all.
-	roundTrips [3]time.Duration
+	// The lowest of the latest roundTrips is the sample, because only a standing queue delays them all. Waits for a CPU delay a few.
+	roundTrips [6]time.Duration
 }
 
 func newScanPacer(loop *eventloop.Loop, sequencerClient *sequencer.Client) *scanPacer {

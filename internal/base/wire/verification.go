@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/rovana-cloud/kshard/internal/base/domain"
+import (
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
 
 // VerifyVersions reports whether verify accepts each version in reply. It continues after a failure.
 func VerifyVersions(reply Message, verify func(*domain.KeyValue) bool) bool {
@@ -13,6 +16,8 @@ func VerifyVersions(reply Message, verify func(*domain.KeyValue) bool) bool {
 		return verify(&reply.Previous)
 	case *ScanReply:
 		for index := range reply.KeyValues {
+			// The values of a replica's page are scattered over its cache.
+			cpucache.PrefetchSlice(reply.KeyValues[min(index+2, len(reply.KeyValues)-1)].Value)
 			isIntact = verify(&reply.KeyValues[index]) && isIntact
 		}
 	case *ChangesReply:

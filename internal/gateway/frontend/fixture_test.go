@@ -235,4 +235,6 @@ func (f *fixture) putKey(t *testing.T, key, value string) int64 {
 
 func getError[Response any](_ Response, err error) error { return err }
 
+func (*memoryStore) HasBulkBacklog() bool { return false }
+
 func (*memoryStore) GetOutageDuration(domain.ShardID) time.Duration { return 0 }

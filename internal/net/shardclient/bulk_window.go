@@ -212,5 +212,10 @@ func (w *bulkWindow) recordLatency(latency time.Duration, isWrite bool) {
 	w.limit.AddSample(w.loop.GetTime(), signal, latency)
 }
 
+// HasBulkBacklog reports whether a page or a history read waits for the bulk window.
+func (c *Client) HasBulkBacklog() bool {
+	return c.bulk.queues[classPreferred].GetLength()+c.bulk.queues[classOrdinary].GetLength() > 0
+}
+
 // RecordReadLatency makes lists and history yield to point reads that bypass the client.
 func (c *Client) RecordReadLatency(latency time.Duration) { c.bulk.recordLatency(latency, false) }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -59,21 +60,44 @@ type pageScanner struct {
 	request  *wire.ScanRequest
 	reply    *wire.ScanReply
 
-	loader            valueLoader
+	*pageBuffers
 	remainingBytes    int
 	skipCount         int64
 	scannedBlockCount int
 }
 
+// pageBuffers would otherwise be allocated in many steps, and be more garbage than the page itself.
+type pageBuffers struct {
+	loader valueLoader
+	// page has no keys yet. They are concatenated in keys, and end at keyEnds.
+	page    []domain.KeyValue
+	keys    []byte
+	keyEnds []int
+}
+
+var pageBufferPool = sync.Pool{New: func() any { return new(pageBuffers) }}
+
 func (p *pageScanner) readPage(v *view) error {
+	p.pageBuffers = pageBufferPool.Get().(*pageBuffers)
 	p.remainingBytes, p.skipCount = getByteLimit(p.request.MaxBytes), p.request.SkipCount
 	err := p.scanBlocks(v)
 	p.reply.HasMore = errors.Is(err, errPageComplete)
 	if err != nil && !p.reply.HasMore {
 		return err
 	}
+	p.reply.KeyValues = append(p.reply.KeyValues, p.page...)
+	keys, start := string(p.keys), 0
+	for index, end := range p.keyEnds {
+		p.reply.KeyValues[index].Key, start = keys[start:end], end
+	}
 	p.copyCachedValues()
-	return p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value })
+	if err := p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value }); err != nil {
+		return err
+	}
+	clear(p.page)
+	p.page, p.keys, p.keyEnds, p.loader.values = p.page[:0], p.keys[:0], p.keyEnds[:0], arena{}
+	pageBufferPool.Put(p.pageBuffers)
+	return nil
 }
 
 // copyCachedValues takes from the cache what loader has deferred. The lookups of a whole page overlap their misses of the CPU caches.
@@ -115,7 +139,7 @@ func (p *pageScanner) scanBlocks(v *view) error {
 }
 
 func (p *pageScanner) isFull() bool {
-	return int64(len(p.reply.KeyValues)) >= p.request.Limit || p.remainingBytes <= 0
+	return int64(len(p.page)) >= p.request.Limit || p.remainingBytes <= 0
 }
 
 // scanBlock adds the live keys of span, which is within two blocks.
@@ -136,12 +160,14 @@ func (p *pageScanner) scanBlock(span keyspace.Span) error {
 }
 
 func (p *pageScanner) addKey() error {
-	version, err := p.versions.readMetadata(p.versions.getUserKey())
+	version, err := p.versions.readMetadata("")
 	if err == nil && !p.request.KeysOnly {
-		version.Value, _, err = p.loader.addValue(p.versions, len(p.reply.KeyValues))
+		version.Value, _, err = p.loader.addValue(p.versions, len(p.page))
 		p.remainingBytes -= p.versions.getValueSize()
 	}
-	p.remainingBytes -= itemOverhead + len(version.Key)
-	p.reply.KeyValues = append(p.reply.KeyValues, version)
+	start := len(p.keys)
+	p.keys = p.versions.appendUserKey(p.keys)
+	p.remainingBytes -= itemOverhead + len(p.keys) - start
+	p.page, p.keyEnds = append(p.page, version), append(p.keyEnds, len(p.keys))
 	return err
 }

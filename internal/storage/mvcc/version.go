@@ -98,6 +98,14 @@ func (i *versionIterator) getPrefix() []byte {
 
 func (i *versionIterator) getUserKey() string { return decodePrefix(i.getPrefix()) }
 
+func (i *versionIterator) appendUserKey(buffer []byte) []byte {
+	prefix := i.getPrefix()
+	if name := prefix[1:max(1, len(prefix)-1)]; bytes.IndexByte(name, engine.Escape) < 0 {
+		return append(buffer, name...)
+	}
+	return append(buffer, decodePrefix(prefix)...)
+}
+
 // decodePrefix returns the name that appendPrefix encoded.
 func decodePrefix(prefix []byte) string { return engine.DecodeEscaped(prefix[1:max(1, len(prefix)-1)]) }
 
