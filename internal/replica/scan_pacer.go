@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,14 +28,21 @@ type scanPacer struct {
 
 	triggerProbe func()
 	isProbing    bool
-	// The lowest of the latest roundTrips is the sample, because only a standing queue delays them all. Waits for a CPU delay a few.
-	roundTrips [6]time.Duration
+	// probes are those of the last probeWindow, and at least minProbeCount. The shortest is the sample, because only a
+	// standing queue delays them all. The waits for a busy CPU come in bursts.
+	probes []roundTripProbe
+}
+
+const probeWindow, minProbeCount = 40 * time.Millisecond, 3
+
+type roundTripProbe struct {
+	endTime, duration time.Duration
 }
 
 func newScanPacer(loop *eventloop.Loop, sequencerClient *sequencer.Client) *scanPacer {
 	const maxRate = 1 << 40
 	thresholds := loop.Tuning.Lists
-	p := &scanPacer{loop: loop, sequencer: sequencerClient, limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
+	p := &scanPacer{loop: loop, sequencer: sequencerClient, probes: make([]roundTripProbe, minProbeCount), limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
 		Min: thresholds.MinReplyRate, Initial: maxRate, Resting: maxRate, Max: maxRate, BackoffFactor: 0.8, GrowthFactor: 1.04,
 		ToleratedLatency: thresholds.ToleratedRoundTrip, MinSampleCount: 1,
 	}, 1, loop.GetTime())}
@@ -81,8 +89,10 @@ func (p *scanPacer) probeRoundTrip() {
 	startTime := p.loop.GetTime()
 	p.sequencer.Allocate(0, func(sequencer.Range) {
 		now := p.loop.GetTime()
-		copy(p.roundTrips[1:], p.roundTrips[:])
-		p.roundTrips[0], p.isProbing = now-startTime, false
-		p.limit.AddSample(now, 0, slices.Min(p.roundTrips[:]))
+		p.probes, p.isProbing = append(p.probes, roundTripProbe{now, now - startTime}), false
+		for len(p.probes) > minProbeCount && now-p.probes[0].endTime > probeWindow {
+			p.probes = p.probes[1:]
+		}
+		p.limit.AddSample(now, 0, slices.MinFunc(p.probes, func(a, b roundTripProbe) int { return cmp.Compare(a.duration, b.duration) }).duration)
 	})
 }
