@@ -15,7 +15,7 @@ import (
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
-	sendPage := func(reply wire.ShardReply, releaseSlot func()) { r.sendScanResult(caller, reply, releaseSlot) }
+	sendPage := r.newScanResponder(caller, request.HasPriority)
 	if request.PageLimit > 0 && request.IsPinned && request.Hint == nil {
 		r.readListPage(request, sendPage)
 	} else {
@@ -54,8 +54,7 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 	if request.IsUrgent {
 		queued.expectedDuration, queued.weight = scanStartTime, urgentWeight
 	}
-	sendChanges := func(reply wire.ShardReply, releaseSlot func()) { r.sendScanResult(caller, reply, releaseSlot) }
-	r.admitScan(queued, request.Closed, sendChanges, func() (scanFunction, wire.ShardReply) {
+	r.admitScan(queued, request.Closed, r.newScanResponder(caller, request.IsUrgent), func() (scanFunction, wire.ShardReply) {
 		if refusal := r.checkChangesAccess(request); refusal != nil {
 			return nil, refusal
 		}
@@ -104,12 +103,14 @@ type scanFunction func() (wire.ShardReply, error)
 // scanCallback receives the reply or the refusal of a scan, and must lead to one call of releaseSlot.
 type scanCallback func(reply wire.ShardReply, releaseSlot func())
 
-func (r *replica) sendScanResult(caller eventloop.Caller, reply wire.ShardReply, releaseSlot func()) {
-	*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
-	r.service.scanPacer.paceReply(wire.GetPageBytes(reply), func() {
-		r.loop.Reply(caller, reply)
-		releaseSlot()
-	})
+func (r *replica) newScanResponder(caller eventloop.Caller, hasPriority bool) scanCallback {
+	return func(reply wire.ShardReply, releaseSlot func()) {
+		*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+		r.service.scanPacer.paceReply(wire.GetPageBytes(reply), hasPriority, func() {
+			r.loop.Reply(caller, reply)
+			releaseSlot()
+		})
+	}
 }
 
 // admitScan waits for revision to close and for a free slot. It then runs the result of prepare,

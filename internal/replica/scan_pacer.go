@@ -19,8 +19,9 @@ type scanPacer struct {
 	loop      *eventloop.Loop
 	sequencer *sequencer.Client
 	// limit is in bytes per second.
-	limit  *flowcontrol.AdaptiveLimit
-	bucket flowcontrol.TokenBucket
+	limit *flowcontrol.AdaptiveLimit
+	// bucket is charged all replies. Those with priority wait only for priorityBucket, which is charged no others.
+	bucket, priorityBucket flowcontrol.TokenBucket
 	// sendRate is that of the last period. The current one began at periodStart.
 	sendRate    float64
 	periodStart time.Duration
@@ -44,23 +45,29 @@ func newScanPacer(loop *eventloop.Loop, sequencerClient *sequencer.Client) *scan
 	thresholds := loop.Tuning.Lists
 	p := &scanPacer{loop: loop, sequencer: sequencerClient, probes: make([]roundTripProbe, minProbeCount), limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
 		Min: thresholds.MinReplyRate, Initial: maxRate, Resting: maxRate, Max: maxRate, BackoffFactor: 0.8, GrowthFactor: 1.04,
-		ToleratedLatency: thresholds.ToleratedRoundTrip, MinSampleCount: 1,
+		ToleratedLatency: thresholds.ToleratedRoundTrip, MinSampleCount: 1, BriefCongestionCount: 3,
 	}, 1, loop.GetTime())}
 	p.triggerProbe = loop.NewTickTrigger(p.probeRoundTrip)
 	return p
 }
 
 // paceReply runs send when a reply of byteCount bytes is due, possibly before it returns.
-func (p *scanPacer) paceReply(byteCount int, send func()) {
+func (p *scanPacer) paceReply(byteCount int, hasPriority bool, send func()) {
 	if byteCount < p.loop.Tuning.Lists.MinPacedBytes || p.loop.GetTickInterval() == 0 {
 		send()
 		return
 	}
 	rate := p.limit.GetLimit(p.loop.GetTime())
-	p.bucket.Capacity = rate * time.Millisecond.Seconds()
-	p.bucket.Refill(p.loop.GetTime(), rate)
-	delay := p.bucket.GetDelay(rate)
-	p.bucket.Take(float64(byteCount))
+	takeTokens := func(bucket *flowcontrol.TokenBucket) time.Duration {
+		bucket.Capacity = rate * time.Millisecond.Seconds()
+		bucket.Refill(p.loop.GetTime(), rate)
+		defer bucket.Take(float64(byteCount))
+		return bucket.GetDelay(rate)
+	}
+	delay := takeTokens(&p.bucket)
+	if hasPriority {
+		delay = takeTokens(&p.priorityBucket)
+	}
 	p.limit.RecordUsage(min(p.measureRate(byteCount), rate), delay > 0)
 	p.triggerProbe()
 	if delay > 0 {

@@ -18,7 +18,7 @@ import (
 // adapts to the latency of point requests. journal/bulk-window.md has the measurements.
 var bulkLimitOptions = flowcontrol.AdaptiveOptions{
 	Min: wire.MaxPageBytes, Resting: 4 * wire.MaxPageBytes, Initial: 1 << 30, Max: 1 << 30, BackoffFactor: 0.6, GrowthFactor: 1.3,
-	ToleratedLatency: 25 * time.Millisecond, // the SLO of a point read
+	ToleratedLatency: 12 * time.Millisecond, // half of the SLO of a read, which also waits for a tick and a worker
 	MinSampleCount:   10,
 }
 
