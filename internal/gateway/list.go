@@ -42,7 +42,7 @@ type ListRequest struct {
 	IsKeysOnly  bool
 	IsCountOnly bool
 	// IsStream declares that each chunk is a message of its own. Otherwise the chunks are parts of one
-	// message, and there are several only if it is large.
+	// message, and there are several only if it takes several scans.
 	IsStream bool
 	// IsSequential disables read-ahead, for a caller that may close the list before its end.
 	IsSequential bool

@@ -105,6 +105,10 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	r.gateway.admission.runCounts(task, len(uncounted), func(task *eventloop.Task, position int) {
 		p, class, limit := &r.parts[uncounted[position]], classSmall, int64(0)
 		if uncounted[position] == 0 {
+			if counted := r.awaitCountedSegment(task); counted != nil {
+				p.count = counted.count
+				return
+			}
 			class, limit = r.planFirstScan(routes)
 			isProbe = class == classSmall
 		}
@@ -127,6 +131,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	if firstError != nil {
 		return firstError
 	}
+	counted := r.awaitCountedSegment(task)
 	if first, keyCount := r.parts[0], int64(len(firstPage.keyValues)); keyCount > first.count {
 		r.gateway.loop.Logger.Error("scan and count disagree", "span", first.span, "revision", r.snapshot, "excess_keys", keyCount-first.count)
 		return fmt.Errorf("%w: span %v has more keys at revision %d than the %d that were counted", ErrUnavailable, first.span, r.snapshot, first.count)
@@ -138,6 +143,10 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	r.spanCount = r.count
 	r.hasPriority = r.gateway.cursors.rankList(r.List)
 	r.cacheCounts()
+	if counted != nil && counted.pageBytes > 0 && counted.count >= r.targetCount && r.mode == deliverWhole {
+		// A message starts with its length. With that known, the client receives each segment while the later ones arrive.
+		r.mode, r.responseBytes = deliverChunks, counted.pageBytes
+	}
 	if r.parts[0].count == 0 {
 		r.cancelSegments()
 	}

@@ -31,7 +31,7 @@ type listReader struct {
 	// minClosed is the wire.ScanRequest.MinClosed of all scans.
 	minClosed domain.Revision
 	mode      deliveryMode
-	// responseBytes is the encoded size of all keys to return, if an earlier reader has measured it.
+	// responseBytes is the encoded size of all keys to return, if an earlier reader or a replica has measured it.
 	responseBytes int64
 	// ingestRevision is the view's before the first scan. A later ingest may add keys at snapshot.
 	ingestRevision domain.Revision
@@ -215,6 +215,8 @@ type scanResult struct {
 	keyValues []domain.KeyValue
 	// size is the decoded size of keyValues, and storedSize their size as the shard sent them.
 	size, storedSize int64
+	// pageBytes is wire.ScanReply.PageBytes.
+	pageBytes int64
 	// With a hint, nextKey starts the part of span that keyValues do not cover, if any. splitKeys are wire.ScanReply.SplitKeys.
 	nextKey   string
 	splitKeys []string
@@ -291,7 +293,7 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 		return scanResult{}, ErrCompacted
 	}
 	reply.ConvertDeadlines()
-	result := scanResult{span: scanned, count: reply.Count, splitKeys: reply.SplitKeys}
+	result := scanResult{span: scanned, count: reply.Count, pageBytes: reply.PageBytes, splitKeys: reply.SplitKeys}
 	if reply.HasMore && request.Hint != nil {
 		result.nextKey = reply.GetNextKey()
 	}

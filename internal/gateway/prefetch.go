@@ -71,7 +71,7 @@ func (p *prefetcher) findStride(hasBacklog bool) int64 {
 func (p *prefetcher) startPages(r *listReader, lastKey string) {
 	g, request := r.gateway, r.request
 	state, stride := g.getState(), p.findStride(g.starts.waiting.GetLength() > 0 || g.admission.hasBacklog())
-	if stride == 0 || r.readCount >= r.count || r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
+	if stride == 0 || r.readCount >= r.count || request.IsStream || r.isBulk || r.isSentInParts || request.IsSequential || state.IngestRevision != r.ingestRevision {
 		return
 	}
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot

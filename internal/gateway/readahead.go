@@ -103,6 +103,7 @@ func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 		return nil
 	}
 	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}, permit: started}
+	s.request.WithCount = r.targetCount == 0 && skipCount == 0 && r.getPageLimit() > 0
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
 		s.result, s.err = r.callShard(task, s.permit, s.request)
 		r.account.addReadAhead(s.result.size)
@@ -125,12 +126,28 @@ func (s *segment) releasePermit() {
 	}
 }
 
-// consumeSegment waits for the first segment and adds its keys to the list.
-func (r *listReader) consumeSegment(task *eventloop.Task) error {
-	s := r.segments[0]
+func (s *segment) awaitResult(task *eventloop.Task) {
 	if !s.isDone {
 		task.Wait(func(resolve func()) { s.resumeReader = resolve })
 	}
+}
+
+// awaitCountedSegment returns the result of the first segment if that has counted all of the first part, or else nil.
+func (r *listReader) awaitCountedSegment(task *eventloop.Task) *scanResult {
+	if len(r.segments) == 0 || !r.segments[0].request.WithCount {
+		return nil
+	}
+	s := r.segments[0]
+	if s.awaitResult(task); s.err != nil || s.result.span != r.parts[0].span {
+		return nil
+	}
+	return &s.result
+}
+
+// consumeSegment waits for the first segment and adds its keys to the list.
+func (r *listReader) consumeSegment(task *eventloop.Task) error {
+	s := r.segments[0]
+	s.awaitResult(task)
 	if s.err != nil && !errors.Is(s.err, errReplyDropped) {
 		return s.err
 	}

@@ -69,3 +69,19 @@ func TestDecompressValuesKeepsEachValue(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestPageOfKnownSizeIsSentAsItsSegmentsArrive(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.pageBytesFactor = 1
+	call := s.runList(s.getSizedPageRequest(1, 1000))
+	require.NoError(t, call.err)
+	require.Equal(t, 1000, call.keyCount)
+	require.Equal(t, segmentsPerLimit, call.chunkCount)
+
+	call = s.runList(s.getSizedPageRequest(1, 1500))
+	require.Equal(t, 1500, call.keyCount)
+	require.Equal(t, 1, call.chunkCount, "a replica knows only its own part of a page")
+
+	s.pageBytesFactor = 2
+	require.ErrorIs(t, s.runList(s.getSizedPageRequest(3, 1000)).err, ErrUnavailable)
+}

@@ -54,7 +54,11 @@ type syntheticStore struct {
 	// scanDelay is added to the duration of every scan.
 	scanDelay time.Duration
 	// fetchDelay is added to the duration of every sequencer read.
-	fetchDelay     time.Duration
+	fetchDelay time.Duration
+	// pageBytesFactor multiplies the correct wire.ScanReply.PageBytes.
+	pageBytesFactor int64
+	// fetchCount is the number of sequencer reads.
+	fetchCount     int
 	hasBulkBacklog bool
 	// skippedCount sums the SkipCount of all scans.
 	skippedCount int64
@@ -110,6 +114,7 @@ func (s *syntheticStore) GetCompactRevision() domain.Revision { return 0 }
 func (s *syntheticStore) GetKnownRevision() domain.Revision { return syntheticRevision }
 
 func (s *syntheticStore) FetchRevision(done func(domain.Revision)) {
+	s.fetchCount++
 	s.node.Loop.RunAfter(time.Millisecond+s.fetchDelay, func() { done(syntheticRevision) })
 }
 
@@ -146,7 +151,11 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		defer func() { s.runningCount-- }()
 	}
 	task.Sleep(s.scanDelay + time.Millisecond + time.Duration(count)*5*time.Microsecond)
-	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)) + s.countError, HasMore: count < int64(len(all))}, route.Span
+	reply := &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)) + s.countError, HasMore: count < int64(len(all))}
+	if s.pageBytesFactor > 0 && request.WithCount {
+		reply.PageBytes = s.pageBytesFactor * min(request.PageLimit, int64(len(all))) * int64(payload.GetResponseSize(&s.keyValues[0]))
+	}
+	return reply, route.Span
 }
 
 // listCall is a client's view of one list.

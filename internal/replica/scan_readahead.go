@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -37,6 +38,8 @@ type listBuffer struct {
 	releaseCount uint64
 	keyValues    []domain.KeyValue
 	count        int64
+	// responseSizes has the payload.GetResponseSize of each of keyValues, if a page takes several scans.
+	responseSizes []int
 	// byteCount is the size of keyValues, plus the limit of an open scan.
 	byteCount int64
 	// targetLength is the length of keyValues that covers the next page.
@@ -143,6 +146,7 @@ func (b *listBuffer) discardKeysBefore(key string) {
 	length := sort.Search(len(b.keyValues), func(index int) bool { return b.keyValues[index].Key >= key })
 	b.addBytes(-measureKeyValues(b.keyValues[:length]))
 	b.keyValues = b.keyValues[length:] // Replies that wait for the pacer share the array.
+	b.responseSizes = b.responseSizes[min(length, len(b.responseSizes)):]
 	if b.query.Span.Start, b.targetLength = key, b.targetLength-int64(length); !failpoint.IsEnabled("next-page-keeps-count") {
 		b.count -= int64(length)
 	}
@@ -167,6 +171,11 @@ func (b *listBuffer) buildReply(request *wire.ScanRequest) *wire.ScanReply {
 	}
 	if request.WithCount {
 		reply.Count = b.count
+		if pageLength := min(request.PageLimit, b.count); pageLength <= int64(len(b.responseSizes)) {
+			for _, size := range b.responseSizes[:pageLength] {
+				reply.PageBytes += int64(size)
+			}
+		}
 	}
 	return reply
 }
@@ -201,6 +210,11 @@ func (b *listBuffer) finishScan(scan *wire.ScanRequest, reply wire.ShardReply) {
 		b.count = scanned.Count
 	}
 	b.isReading, b.keyValues = false, append(b.keyValues, scanned.KeyValues...)
+	if b.query.PageLimit > b.replica.loop.Tuning.Lists.InitialSegmentKeyCount {
+		for index := range scanned.KeyValues {
+			b.responseSizes = append(b.responseSizes, payload.GetResponseSize(&scanned.KeyValues[index]))
+		}
+	}
 	b.addBytes(measureKeyValues(scanned.KeyValues) - scan.MaxBytes)
 	if scanned.HasMore != (int64(len(b.keyValues)) < b.count) && !failpoint.IsEnabled("next-page-keeps-count") {
 		b.close() // The gateway reports that the scan and the count disagree.

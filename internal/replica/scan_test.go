@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -79,6 +80,17 @@ func TestLaterPagesOfAListAreReadAhead(t *testing.T) {
 		request.Span.Start = reply.GetNextKey()
 		c.followers[0].Run(scans.releaseSlot)
 		c.RunFor(10 * time.Millisecond)
+	}
+}
+
+func TestReplyHasTheSizeOfAPageThatWasReadAhead(t *testing.T) {
+	c := startCluster(t)
+	c.followers[0].Loop.Tuning.Lists.InitialSegmentKeyCount = 1
+	request := prepareList(c)
+	for _, pageLength := range []int64{3, 3, 3, 3, 3, 3, 2} {
+		reply := c.readPage(request)
+		require.Equal(t, pageLength*int64(payload.GetResponseSize(&reply.KeyValues[0])), reply.PageBytes)
+		request.Span.Start = reply.GetNextKey()
 	}
 }
 

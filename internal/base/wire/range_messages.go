@@ -107,6 +107,9 @@ type ScanReply struct {
 	ResumeKey string
 	// SplitKeys may accompany ResumeKey. They ascend, and divide the rest of Span into parts that one scan each can cover.
 	SplitKeys []string
+	// PageBytes may accompany Count if the request has a PageLimit. It is the sum of payload.GetResponseSize over that many keys
+	// from the start of Span, or over all if there are fewer.
+	PageBytes int64
 }
 
 // GetNextKey returns the key at which the scan continues. KeyValues or ResumeKey must not be empty.
@@ -145,6 +148,9 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version6, m.ResumeKey != "") {
 		c.CodeString(&m.ResumeKey)
 		codec.CodeList(c, &m.SplitKeys, func(key *string, c *codec.Codec) { c.CodeString(key) })
+	}
+	if c.HasVersion(codec.Version6) {
+		codec.CodeInt(c, &m.PageBytes)
 	}
 }
 

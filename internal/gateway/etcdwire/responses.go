@@ -38,31 +38,12 @@ func (h Header) appendTo(buffer []byte) []byte {
 	return appendInt(buffer, 3, h.Revision)
 }
 
-// getValueLength returns zero for a corrupt value, which appendKeyValue then reports.
-func getValueLength(kv *domain.KeyValue) int {
-	length, _ := payload.GetDecodedLength(kv.Value)
-	return length
-}
-
-func getKeyValueBodySize(kv *domain.KeyValue, valueLength int) int {
-	size := getIntSize(kv.CreateRevision) + getIntSize(kv.ModRevision) + getIntSize(kv.Version) + getIntSize(kv.Lease)
-	if kv.Key != "" {
-		size += getFieldSize(len(kv.Key))
-	}
-	if valueLength > 0 {
-		size += getFieldSize(valueLength)
-	}
-	return size
-}
-
 // GetKeyValueSize returns the bytes that kv adds to a response, without decompressing it.
-func GetKeyValueSize(kv *domain.KeyValue) int {
-	return getFieldSize(getKeyValueBodySize(kv, getValueLength(kv)))
-}
+func GetKeyValueSize(kv *domain.KeyValue) int { return payload.GetResponseSize(kv) }
 
 func appendKeyValue(buffer []byte, fieldNumber byte, kv *domain.KeyValue) ([]byte, error) {
-	valueLength := getValueLength(kv)
-	buffer = appendFieldStart(buffer, fieldNumber, getKeyValueBodySize(kv, valueLength))
+	valueLength, _ := payload.GetDecodedLength(kv.Value) // AppendVerified reports a corrupt value.
+	buffer = appendFieldStart(buffer, fieldNumber, payload.GetMessageSize(kv, valueLength))
 	buffer = appendString(buffer, 1, kv.Key)
 	buffer = appendInt(buffer, 2, kv.CreateRevision)
 	buffer = appendInt(buffer, 3, kv.ModRevision)

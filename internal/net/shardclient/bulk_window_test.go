@@ -104,6 +104,19 @@ func TestPagesYieldToReadsOnASaturatedLink(t *testing.T) {
 	require.Greater(t, utilization, 0.9)
 }
 
+func TestScanWithPriorityDoesNotWaitForTheWindow(t *testing.T) {
+	s := startSharedLink(t)
+	s.startScanners(firstSpan, 200)
+	s.RunFor(2 * time.Second)
+	s.gateway.Run(func() {
+		s.gateway.Loop.StartTask(func(task *eventloop.Task) {
+			s.client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: 500, MaxBytes: pageBytes, HasPriority: true})
+		})
+	})
+	require.Positive(t, s.client.bulk.usedBytes[classPreferred])
+	require.True(t, s.client.HasBulkBacklog())
+}
+
 func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 	s := startSharedLink(t)
 	s.readDelay = 70 * time.Millisecond

@@ -73,7 +73,9 @@ func TestInboundConnectionAndSelfNeedNoAddress(t *testing.T) {
 }
 
 func TestFullBulkQueueDropsOnlyBulkMessages(t *testing.T) {
-	client := startNode(t, 1, "")
+	silentPeer := listenOnLoopback(t)
+	t.Cleanup(func() { _ = silentPeer.Close() })
+	client := startNode(t, 1, silentPeer.Addr().String())
 	client.runOnLoop(func() {
 		for range 70 {
 			client.Loop.Notify(2, &bulkMessage{echoMessage{Data: make([]byte, 1<<20)}})

@@ -20,7 +20,8 @@ const (
 	// maxRetainedBufferSize bounds the encoding buffer that a link keeps between batches.
 	maxRetainedBufferSize = 512 << 10
 	// earlyFlushSize is the size at which a link does not wait for the end of the batch. The receiver
-	// then works in parallel with the sender, and the buffer stays in the CPU's cache.
+	// then works in parallel with the sender, and the buffer stays in the CPU's cache. A bulk link waits for
+	// maxRetainedBufferSize, from which another goroutine writes its buffer without a copy.
 	earlyFlushSize = 128 << 10
 )
 
@@ -159,7 +160,7 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 	}
 	l.frames = frames
 	l.messageCount++
-	if !isBulk && len(frames) >= earlyFlushSize {
+	if len(frames) > maxRetainedBufferSize || (!isBulk && len(frames) >= earlyFlushSize) {
 		d.flushLink(l, false)
 	} else if !l.isDirty {
 		l.isDirty, d.dirtyLinks = true, append(d.dirtyLinks, l)

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// getLongListRequest returns the first request of a list of keyCount keys, in pages of 70.
+func (s *syntheticStore) getLongListRequest(client ClientID, keyCount int) ListRequest {
+	return ListRequest{Client: client, Span: keyspace.Span{Start: podsSpan.Start, End: s.keyValues[keyCount].Key}, Limit: 70}
+}
+
+func TestLongListsWaitForABacklogAndThenTakeANewSnapshot(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.hasBulkBacklog = true
+	require.Less(t, s.measureList(s.getLongListRequest(1, 8000)), startInterval, "the longest list")
+	require.Less(t, s.measureList(s.getLongListRequest(1, 200)), startInterval, "a short list")
+	longer, shorter := s.startList(s.getLongListRequest(2, 1900), 0), s.startList(s.getLongListRequest(3, 600), 0)
+	s.RunFor(maxStartInterval / 2)
+	require.Zero(t, longer.chunkCount+shorter.chunkCount)
+	require.Zero(t, s.gateway.GetStatistics().ListBytes)
+
+	s.hasBulkBacklog, s.fetchCount = false, 0
+	s.RunFor(4 * startInterval)
+	require.Equal(t, []int{70, 70}, []int{longer.keyCount, shorter.keyCount})
+	require.Less(t, shorter.endTime, longer.endTime)
+	require.Equal(t, 2, s.fetchCount)
+	s.requireIdle()
+}
+
+func TestLongListsStartDespiteALastingBacklog(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.hasBulkBacklog = true
+	var calls []*listCall
+	for range 100 {
+		calls = append(calls, s.startList(s.getLongListRequest(1, 1000), 0))
+	}
+	s.RunFor(time.Second)
+	s.node.Run(calls[len(calls)-1].Close)
+	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), 3*maxStartInterval, "the list of another client")
+	s.RunFor(maxStartDelay)
+	for _, call := range calls[:len(calls)-1] {
+		require.Equal(t, 70, call.keyCount)
+	}
+	s.requireIdle()
+}
