@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -110,6 +111,9 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 	if isStream {
 		request.Limit = 0
 	}
+	// Recording a page is no work of a client, so it overlaps the next request.
+	var recorders sync.WaitGroup
+	defer recorders.Wait()
 	for {
 		var page *checker.Page
 		var claims []history.Claim
@@ -130,7 +134,8 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 			return result, err
 		}
 		end := r.getTime()
-		r.recordPage(history.Read, page, claims)
+		recorders.Wait()
+		recorders.Go(func() { r.recordPage(history.Read, page, claims) })
 		if kind == operationFullList {
 			r.statistics.recordOperation(operationPage, bounds.Type, start, end, nil)
 		}
