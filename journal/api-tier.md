@@ -1,7 +1,7 @@
 # An API server without a copy of the pods
 
 Even without its watch cache, kube-apiserver holds every pod, Secret, service account and node in internal informers: 7.7 KB for each pod, or 31 GB at 4M.
-[The manual](../docs/kshard-apiserver.md) has the current figures.
+[The manual](../docs/performance.md#api-servers) has the current figures.
 
 ## Listers
 
@@ -14,6 +14,22 @@ Even without its watch cache, kube-apiserver holds every pod, Secret, service ac
 | Replace the informers of nodes and claims too | Only the three planned ones | Their number grows with the pods. Nodes stay with the alpha gate `DRANodeAllocatableResources`, under which admission lists them. |
 | `List` returns an item without metadata | An empty list | `ListAllByNamespace` ignores an error of the index and falls back to `List`, so PodSecurity would have reported no violations. |
 
+## EndpointSlices and PersistentVolumes
+
+The first benchmark had neither. Each pod of a service is an endpoint, so the informer of EndpointSlices was a second copy of the pods. One run each, with 200,000 pods:
+
+| Server | Ready, s | Idle, MiB |
+|---|---|---|
+| With that informer | 2.0 | 510 |
+| With one informer for each service of an aggregated API | 1.9 | 301 |
+| The same, and 100,000 PersistentVolumes | 4.2 | 880 |
+
+At 4M pods the informer extrapolates to 4 GiB. The controller of aggregated APIs needs events, and an error would make it mark the API as unavailable for all servers, so it
+keeps informers. The proxy of services takes its names from users, so it lists instead. With `--enable-aggregator-routing`, webhooks need the endpoints too, and the full informer stays:
+under `failurePolicy: Ignore`, a failed first read would admit a request.
+
+PersistentVolumes stay. The Node authorizer follows them from a claim to a Secret, and their number does not follow that of the pods.
+
 ## The Node authorizer
 
 Its graph is private, and only the pod informer's handler writes to it. These designs were compared by calculation, and only the last was built.
@@ -23,6 +39,8 @@ Its graph is private, and only the pod informer's handler writes to it. These de
 | Read the node's pods in the request's namespace, for each request | Exact and without state. But 40,000 kubelets send about 20,000 such requests a second, and if a node's 100 pods share a namespace, each costs 8 ms: 160 cores. |
 | One watch for each node | It needs all shards of pods. When one fails, the server either trusts an old graph without bound, as upstream does, or denies all namespaces. |
 | The watch, and the read while the watch is not current | Chosen. A missing pod only removes permissions, so a grant from a partial graph is right. A denial from one carries an error. |
+
+With 4M pods on 16 cores, four servers loaded the pods of 40,000 nodes in 123 s, at 0.21 ms of their CPU and 0.09 ms of the store's for each pod. Each then had 2,781 MiB.
 
 A pod that is created again on another node reaches two watches in any order, so the graph counts holders and keeps the newest revision.
 `app.NewConfig` gives the authorizer to the admission plugins before it returns, so the program calls its four constructors itself. Otherwise a CEL policy would see an empty graph.
@@ -54,8 +72,13 @@ Most of the rest is upstream's request handling. Stored bytes are still decoded 
 
 Priority and fairness still prices an indexed list as a scan. By its source, it caps a list at 15% of the priority level's seats, which for kubelets is near the price of a cached list.
 
+## The runs of the manual
+
+The runs with 200,000 pods are of 57b8de12, before the benchmark had EndpointSlices. The run with 4M pods had them, and indexed replays [without their limit](selector-hints.md#replays-shared-in-the-gateway-or-by-index-in-the-shards).
+An earlier run with 4M pods had 32 cores. Its rolling restart took 28 s in all and delayed no event by more than 7.5 s.
+On 3 CPUs with 100,000 pods and 4,000 watches, that restart took 27 s, and 200 s for kube-apiserver with its cache, on which 776 watches expired.
+
 ## Not measured
 
-The run with 4M pods reached its time limit about half a minute into the last measure, in which all 40,000 nodes load their pods into the graph.
-kube-apiserver has not run with 40,000 watches. Kubelets also watch each Secret and ConfigMap of their pods, and each such object has a feed of its own: no benchmark has that load yet.
+Kubelets also watch each Secret and ConfigMap of their pods, and each such object has a feed of its own: no benchmark has that load yet.
 The bookmarks during a shutdown were not measured by themselves.

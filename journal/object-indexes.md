@@ -42,7 +42,20 @@ By calculation, the reference load (3,750 pod and 7,500 event writes/s, three re
 With 4M events on one replica and almost none cached, it gains 1.4 cores, which is the limit of a tenth. Each deletion then reads a term record.
 
 `BenchmarkIndexes` in `test/lists` ran once with 40,000 pods, with the whole cluster and its client on 3 cores. A list of 100 pods took 3.1 ms at the median and 7.7 ms at p99.
-At a tenth of the reference rates, the storage nodes took 16.3 to 16.8 CPU-seconds in 12 s with the default indexes, and 16.1 to 16.4 without. It has not run with 4M pods.
+At a tenth of the reference rates, the storage nodes took 16.3 to 16.8 CPU-seconds in 12 s with the default indexes, and 16.1 to 16.4 without.
+
+With 4M pods on 16 cores, at the reference load's rates for pods and events:
+
+| Measure | Result |
+|---|---|
+| CPU seconds of storage in 12 s, with the default indexes | 54.2, 58.8, 53.1 |
+| Without them, alternately | 49.2, 47.5, 48.0 |
+| List by node, alone; 32 at once | p99 7.4 ms; 27.6 ms |
+| Backfill of the default indexes | 7.7 and 8.5 s, with 75 and 91 CPU seconds |
+| Backfill of a label, beside the writes | 31 s, during which the writes had a p99 of 41 ms |
+
+The differences are 0.42, 0.94 and 0.42 cores, above the 0.33 of the calculation. That is 4 to 8% of the 11.2 cores that v0.5.0 needs at the reference load. Of the target of 8 cores, the worst run would be 12%.
+The reference load itself has not run with real objects.
 
 ## Wrong guesses
 
@@ -56,12 +69,13 @@ At a tenth of the reference rates, the storage nodes took 16.3 to 16.8 CPU-secon
 
 - A value that is altered in the leader's entry gets the unknown term on all replicas, and its repair leaves that term. A review found that replicas then diverged, depending on their caches. Such an index now always reads its term records.
 - A value that is altered in a log entry in one replica's memory gets the unknown term there. Lists stay right. The repair of the value does not change the entry, so the comparison rebuilds that replica.
-- A backfill reserves no space in advance. Each step adds at most 1,024 keys, and none starts while the shard is nearly full.
+- `kshard index add` compares an estimate for the new and the incomplete indexes with the space of every replica's node. A leader could not do that, since it hears of a follower's disk only once that is nearly full.
+  The space is not held against later writes, and the default indexes after an upgrade are not checked. Each step adds at most 1,024 keys, and none starts while the shard is nearly full.
 - A backfill waits for the repair of an altered value. If no replica has it intact, the index stays incomplete until the key is overwritten.
 - The entries of a span that has moved away are deleted in a pass over the whole index, since they are ordered by term.
 - A parser that returns another result for any stored value needs a new format version, and must rebuild the indexes.
 
 ## Tests
 
-`TestIndexedListEqualsFilteredHistory` (30 seeds of 600 steps) also requires equal records on a replica with a cache and on one that has none, restarts and suffers altered values, and no leftover record at the end.
+`TestIndexedReadsEqualFilteredHistory` (30 seeds of 600 steps) also requires equal records on a replica with a cache and on one that has none, restarts and suffers altered values, and no leftover record at the end.
 It caught the five planted bugs in 19 to 30 of its 30 seeds. The simulation caught four of them with its first seed, and `backfill-misses-updated-key` in 3 of 57.

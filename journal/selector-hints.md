@@ -31,7 +31,7 @@ Point reads had a p99 of 10.5 ms beside four such lists, which kept 21 cores bus
 An exact `count` would need a scan of the whole range for each page, so it only says whether there is more. A filtered list counts no shard, but the counts were
 also how a first page learned that its revision is inside a range deletion on a later shard. It now sends those shards an empty scan.
 
-## Watches: in the gateway
+## Live watches: in the gateway
 
 | 2,000 writes/s for 10 s, CPU seconds on 3 CPUs | Gateways | Storage |
 |---|---|---|
@@ -44,9 +44,11 @@ On 32 cores, the 40,000 watches added 0.17 cores to each gateway and nothing mea
 Filters in feeds were not built. A feed for each hint is 40,000 feeds for each shard. A feed for the union of a gateway's hints could save at most the difference
 between the first two rows, and only on a gateway without an unfiltered watch of the type. The union would change with each new watch, whose events the feed has already omitted.
 
-Filters in history reads were not built either. A filtered read serves one watcher, and still has to decompress and test each event. At 4.6 µs for each of two
+## Replays: shared in the gateway, or by index in the shards
+
+A history read that tests each event was not built. It serves one watcher, and still has to decompress every value. At 4.6 µs for each of two
 values, 40,000 replays of 60,000 events would take 22,000 CPU seconds. Instead, a hinted watcher waits for an older replay.
-In the model, 200 watchers that resume within 0.2 s then read the history 5.9 times, and otherwise 13 times. A lone hinted replay moves all events of its span to the gateway.
+In the model, 200 watchers that resume within 0.2 s then read the history 5.9 times, and otherwise 13 times.
 
 The first version indexed only the watchers, and a watcher that joined a log tested each event, with the attributes cached. I had guessed 10 ns for that, and it took 80 ns.
 On 32 cores, 40,000 watchers that resumed within the last 20,000 events were current after 2.5 s and 10.6 CPU seconds of the gateways. But the cost is the product of watchers and events.
@@ -56,3 +58,26 @@ The topic now also lists the revisions of each value:
 |---|---|---|
 | Test each event | 44.7 s | 1.7 s |
 | Revisions by value | 0.1 s | 2.1 s |
+
+A lone replay still moved all events of its span to the gateway: one kubelet that was a minute behind cost as much as thousands. But an index keeps its closed entries
+until the compaction, so its candidates at the watch's revision include every key that matches later. A shard reads the versions of those keys and skips its change log.
+
+`BenchmarkNodeReplays`, changed to 1M pods on 10,000 nodes, on 16 cores. The watches resume within the last 40,000 writes, on four gateways, and their events are counted.
+Cells have the seconds until all are current, and the CPU seconds of the store, in three runs.
+
+| Watches | Shared replays | Always by index | **By index up to 128 a second on each gateway** |
+|---|---|---|---|
+| 4 | 0.20 to 0.30; 1.9 to 2.5 | 0.01 or less; 0.02 to 0.10 | 0.01 or less; 0.01 to 0.05 |
+| 250 | 0.51 to 0.61; 5.3 to 5.5 | 0.05 to 0.11; 0.6 to 1.1 | 0.04 to 0.11; 0.5 to 0.8 |
+| 10,000 | 0.66 to 1.01; 6.2 to 8.8 | 2.0 to 2.3; 26 to 30 | 0.84 to 1.50; 9.4 to 13.8 |
+
+I had guessed that the index would win at every count. Each replay seeks 100 keys on 8 shards, which is 2.6 ms, while a shared replay costs the same for any number of watchers.
+The limit leaves the restart of an API server about half as expensive again as before, and makes a single resumption about 50 times cheaper. The shared cost grows with the age of the watches, and the indexed one does not.
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| A topic of its own, which no other watcher can find | A read outside the topics | Topics already have the limits of memory, the scheduling of reads, and the handling of moves. |
+| A shard without a usable index declines | It replies with all events | Encrypted pods or an incomplete index would turn each watcher into an unshared replay of the whole type. |
+| It also declines above 2,048 keys and changes | Paging through the candidates | Events are sent by revision, so each page would have to visit all candidates. |
+
+`TestIndexedReadsEqualFilteredHistory` compares these reads with the change log. The simulation catches `indexed-replay-misses-departed-keys` in 4 of 7 seeds of the fault `index changes`.

@@ -46,7 +46,7 @@ func (r IndexRequest) ResolveIndex(layout keyspace.Layout) (domain.Index, error)
 	case index.IsLabel && !labelKeyPattern.MatchString(r.Label):
 		return index, fmt.Errorf("--label %q is not the key of a label, such as app or app.kubernetes.io/name", r.Label)
 	case !index.GetAttribute().IsReadable(group, plural):
-		return index, fmt.Errorf("shards cannot read the field %q of %q; docs/indexes.md lists the fields that they can", r.Field, resource)
+		return index, fmt.Errorf("shards cannot read the field %q of %q; docs/etcd-api.md lists the fields that they can", r.Field, resource)
 	}
 	return index, nil
 }

@@ -40,7 +40,8 @@ func (w *Writer) PurgeIndexes(limit int) error {
 	return w.finishCall(w.store.indexes.PurgeEntries(limit))
 }
 
-// GetHintedScanCounts returns the numbers of scans with a hint since Open that have used an index, and that have not.
+// GetHintedScanCounts returns the numbers since Open of the scans and reads of changes that have used an index, and of the
+// scans with a hint that have not.
 func (s *Store) GetHintedScanCounts() (indexedCount, unindexedCount uint64) {
 	return s.indexedScanCount.Load(), s.unindexedScanCount.Load()
 }
