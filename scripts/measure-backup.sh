@@ -89,6 +89,7 @@ for step; do
     repeating_process=$!
     run_load
     touch "$directory/stop" && wait "$repeating_process"
+    rm "$directory/stop"
     ;;
   restore)
     if [[ $backup_process ]]; then
