@@ -56,7 +56,7 @@ func (fs *pacedFS) isUrgent(kind workKind) bool {
 // waitForAdmission returns once the work of kind may write byteCount bytes.
 func (fs *pacedFS) waitForAdmission(kind workKind, byteCount int) {
 	if kind == workCompaction {
-		time.Sleep(fs.cycle.getDelay(time.Now(), fs.isUrgent(kind)))
+		time.Sleep(fs.cycle.getDelay(time.Now()))
 	}
 	for {
 		delay := fs.pool.Pacer.tryAdmitWrite(time.Now(), kind, byteCount, fs.isUrgent(kind))

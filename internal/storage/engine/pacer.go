@@ -12,7 +12,7 @@ import (
 //	Limit        Scope     Applies to
 //	log window   node      all work
 //	allowance    node      work that is not urgent; flushes and compactions have one each
-//	duty cycle   database  compactions; urgent ones pause only while their credit lasts
+//	duty cycle   database  compactions, while their credit lasts
 const (
 	// Each write of the log starts a window, in which background work may write logWindowBytes. It ends with the next
 	// write, or after twice the write's duration. A slow disk therefore slows that work, instead of collecting a backlog
@@ -28,7 +28,7 @@ const (
 	idleTime                        = 100 * time.Millisecond
 
 	workDuration, pauseDuration = 2 * time.Millisecond, 8 * time.Millisecond
-	// The credit grows by pauseShare of the elapsed time, up to maxPauseCredit. Urgent work thus keeps most of its speed.
+	// The credit grows by pauseShare of the elapsed time, up to maxPauseCredit. A bulk load thus leaves no backlog.
 	pauseShare, maxPauseCredit = 0.3, 3 * time.Second
 )
 
@@ -121,15 +121,15 @@ type dutyCycle struct {
 }
 
 // getDelay returns how long a write at now must wait.
-func (c *dutyCycle) getDelay(now time.Time, isUrgent bool) time.Duration {
+func (c *dutyCycle) getDelay(now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	elapsed := now.Sub(c.lastWriteTime)
 	c.credit, c.lastWriteTime = min(c.credit+time.Duration(pauseShare*float64(elapsed)), maxPauseCredit), now
 	if elapsed > 4*pauseDuration {
 		c.resumeTime = now // A short job ends without a pause.
-	} else if now.Sub(c.resumeTime) >= workDuration && (!isUrgent || c.credit >= pauseDuration) {
-		c.resumeTime, c.credit = now.Add(pauseDuration), max(c.credit-pauseDuration, 0)
+	} else if now.Sub(c.resumeTime) >= workDuration && c.credit >= pauseDuration {
+		c.resumeTime, c.credit = now.Add(pauseDuration), c.credit-pauseDuration
 	}
 	return max(c.resumeTime.Sub(now), 0)
 }

@@ -13,20 +13,19 @@ import (
 var testStartTime = time.Unix(1e9, 0)
 
 // simulateCompaction returns the duration of a job that writes after each 100 µs of work.
-func simulateCompaction(work time.Duration, isUrgent bool) time.Duration {
+func simulateCompaction(work time.Duration) time.Duration {
 	const step = 100 * time.Microsecond
 	cycle, now := &dutyCycle{}, testStartTime
 	for range work / step {
-		now = now.Add(cycle.getDelay(now, isUrgent) + step)
+		now = now.Add(cycle.getDelay(now) + step)
 	}
 	return now.Sub(testStartTime)
 }
 
-func TestDutyCycleSpreadsAllButContinuousUrgentWork(t *testing.T) {
-	require.Equal(t, time.Millisecond, simulateCompaction(time.Millisecond, false))
-	require.InEpsilon(t, 5*time.Minute, simulateCompaction(time.Minute, false), 0.02)
-	require.InEpsilon(t, time.Second, simulateCompaction(200*time.Millisecond, true), 0.02)
-	require.Less(t, simulateCompaction(time.Minute, true), 91*time.Second)
+func TestDutyCycleSpreadsBurstsButNotContinuousWork(t *testing.T) {
+	require.Equal(t, time.Millisecond, simulateCompaction(time.Millisecond))
+	require.InEpsilon(t, time.Second, simulateCompaction(200*time.Millisecond), 0.02)
+	require.Less(t, simulateCompaction(time.Minute), 91*time.Second)
 }
 
 // admitWrites returns the bytes that pacer admits at now, up to 1 GiB.

@@ -50,6 +50,7 @@ func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 		// A write stall delays the Raft apply loop, so a deep L0 may slow reads but not stop writes.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              2 << 30,
+		BytesPerSync:               writeBufferSize,
 		FlushSplitBytes:            64 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}
