@@ -68,6 +68,18 @@ Profiles on 3 shared CPUs, with 20,000 pods and `GOGC=100`, in percent of the se
 | 400 | 374 | 0.67 | 4.0 | 0.59 to 0.64 |
 
 Each row is one run on a busy host, so differences below a third are noise. The default is 200, because at 400 a heap of 90 MB grows past the target of 500 MB between collections.
+
+With 40,000 node watches on four servers, 200,000 pods and 16 cores, the collector's setting is within the noise. Cells have three periods of one run:
+
+| `GOGC` | Idle, MiB | Write to watch, p99 in ms | CPU for each write, ms | With the watches, MiB |
+|---|---|---|---|---|
+| 100 | 276 | 25, 22, 24 | 1.00, 0.77, 0.94 | 1,556 |
+| 200 | 318 | 24, 23, 35 | 0.97, 0.90, 1.03 | 1,774 |
+| 400 | 399 | 12, 9, 24 | 0.93, 0.78, 0.91 | 1,967 |
+
+One profile of such a server had 36% in marking, almost half of it for the stacks of the watches, and three quarters on idle cores. Decoding had 12%, the feed 12%, the scheduler 11% and upstream's watch handler 10%.
+An earlier run with 4M pods had a p99 of 217 ms in its first period. That did not recur in 15 periods, of which the worst had 53 ms, and its cause is unknown.
+
 Most of the rest is upstream's request handling. Stored bytes are still decoded before they are served, since no proof of an identical response exists.
 
 Priority and fairness still prices an indexed list as a scan. By its source, it caps a list at 15% of the priority level's seats, which for kubelets is near the price of a cached list.
@@ -75,6 +87,7 @@ Priority and fairness still prices an indexed list as a scan. By its source, it 
 ## The runs of the manual
 
 The runs with 200,000 pods are of 57b8de12, before the benchmark had EndpointSlices. The run with 4M pods had them, and indexed replays [without their limit](selector-hints.md#replays-shared-in-the-gateway-or-by-index-in-the-shards).
+With that limit and 800,000 pods, the rolling restart took 30 s and delayed no event by more than 9.4 s, and a kill none by more than 2.5 s.
 An earlier run with 4M pods had 32 cores. Its rolling restart took 28 s in all and delayed no event by more than 7.5 s.
 On 3 CPUs with 100,000 pods and 4,000 watches, that restart took 27 s, and 200 s for kube-apiserver with its cache, on which 776 watches expired.
 
