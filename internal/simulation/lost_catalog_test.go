@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 )
 
@@ -34,7 +35,11 @@ func (w *lossyWorkload) runWithPowerLoss(task *eventloop.Task, m *machine, step 
 			}
 			return nil
 		}))
-		if err := step(recovery.Disk{Node: m.ID, Time: w.readSkewedClock(), FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random, BootRecord: &m.bootRecord}); err != nil {
+		disk := recovery.Disk{
+			Node: m.ID, Time: w.readSkewedClock(), FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix,
+			Random: w.random, BootRecord: &m.bootRecord, WAL: wal.Options{SegmentSize: logSegmentBytes},
+		}
+		if err := step(disk); err != nil {
 			w.failTask(task, ruleRecovery, "node %d: %v", m.ID, err)
 		}
 		images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))

@@ -32,6 +32,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
@@ -58,6 +59,8 @@ type Disk struct {
 	// GetFileIdentity and BootRecord must be those of the node's rafthost.Options.
 	GetFileIdentity func(path, anchorPath string) (string, error)
 	BootRecord      witness.BootRecord
+	// WAL must have the node's SegmentSize. With a larger one, the former contents of a recycled segment count as damage.
+	WAL wal.Options
 	// Time is the wall clock of the node's machine.
 	Time time.Time
 }
@@ -107,7 +110,7 @@ type Replica struct {
 
 func (d Disk) useStore(use func(*rafthost.OfflineStore) error) error {
 	store, err := rafthost.OpenOfflineStore(d.Node, d.Random, rafthost.Options{
-		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity, BootRecord: d.BootRecord,
+		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity, BootRecord: d.BootRecord, WAL: d.WAL,
 		NewPebbleOptions: func(domain.ShardID) *engine.Options {
 			options := mvcc.NewPebbleOptions(nil)
 			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
