@@ -13,6 +13,8 @@ import (
 // memberSet is a set of member indexes.
 type memberSet uint8
 
+const allMembers = ^memberSet(0)
+
 func (s memberSet) hasMember(index int) bool { return s&(1<<index) != 0 }
 func (s memberSet) countMembers() int        { return bits.OnesCount8(uint8(s)) }
 func (s *memberSet) addMember(index int)     { *s |= 1 << index }
@@ -55,6 +57,8 @@ type replySet struct {
 	// chosen is the candidate at the time of the hedge, or zero.
 	chosen       domain.Revision
 	hasCandidate bool
+	// writtenBack holds the members whose offers writeBack has handled.
+	writtenBack memberSet
 	// hasIdleHedgeDelay reports that the hedge was scheduled with idleHedgeDelay.
 	hasIdleHedgeDelay bool
 }

@@ -192,7 +192,7 @@ func (c *Client) startAllocation(a *allocation) {
 func (c *Client) restartAllocation(a *allocation) {
 	a.replySet, a.startTime = replySet{memberCount: len(c.members)}, c.loop.GetTime()
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a)
+	c.sendRequests(a, allMembers)
 }
 
 // getFirstResendDelay is longer for a client whose relay has just been slow, as all members may be.
@@ -218,9 +218,9 @@ func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
 	}
 }
 
-// sendRequests asks for the missing offers or, once an offer is chosen, raises all counters that may be lower
-// to it, so that the fastest members complete the allocation. It repeats that with exponential backoff.
-func (c *Client) sendRequests(a *allocation) {
+// sendRequests asks recipients for the missing offers or, once an offer is chosen, raises the lower counters
+// to it. It repeats that for all members, with exponential backoff.
+func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 	request := &allocateRequest{
 		Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime(),
 		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound, ReadTypes: a.readTypes,
@@ -230,14 +230,14 @@ func (c *Client) sendRequests(a *allocation) {
 		request.Floor, request.Count, request.WrittenKeys, answered = a.chosen, 0, nil, a.findMembersAtOrAbove(a.chosen)
 	}
 	for index, node := range c.members {
-		if !answered.hasMember(index) {
+		if recipients.hasMember(index) && !answered.hasMember(index) {
 			c.sendRequest(node, request)
 		}
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(a.resendDelay, func() {
 		a.resendDelay = min(2*a.resendDelay, max(maxResendDelay, a.maxResendDelay))
-		c.sendRequests(a)
+		c.sendRequests(a, allMembers)
 	})
 }
 
@@ -303,11 +303,13 @@ func (c *Client) advanceAllocation(a *allocation) {
 		a.hasCandidate = true
 		c.recordQuorumLatency(c.loop.GetTime() - a.startTime)
 	}
-	switch {
+	switch unlikely := (c.suspected | c.slowMembers) &^ a.offered; {
 	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
 		c.completeAllocation(a, candidate, a.listAttestations(candidate))
 	case a.chosen != 0:
-	case (a.offered | c.suspected | c.slowMembers).countMembers() == len(c.members):
+		c.writeBack(a)
+	// Different offers need all members for one round trip, so more of them only help an idle store to a lower choice.
+	case unlikely != 0 && a.isBusy(), (a.offered | unlikely).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
 	case isFirstCandidate:
 		c.scheduleHedge(a, len(c.waiters) == 0 && len(c.active) == 1)
@@ -347,8 +349,17 @@ func (c *Client) hedgeAllocation(a *allocation) {
 		}
 	}
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a)
+	c.writeBack(a)
 	c.allowNextAllocation(a)
+}
+
+// writeBack sends the choice once to each member that has offered less. A member that has not answered gets no second
+// request yet: it may be overloaded, and a late offer is often high enough.
+func (c *Client) writeBack(a *allocation) {
+	if recipients := a.offered &^ a.writtenBack; recipients != 0 {
+		a.writtenBack = a.offered
+		c.sendRequests(a, recipients)
+	}
 }
 
 func (c *Client) allowNextAllocation(a *allocation) {

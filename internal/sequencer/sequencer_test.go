@@ -170,6 +170,37 @@ func TestHalfOfTheMembersCanChooseButNotComplete(t *testing.T) {
 	require.Equal(t, last, c.nodes[1].member.counter)
 }
 
+func TestWriteBackFollowsEachLowOffer(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	node := c.startNode(10, 0)
+	var recipients []domain.NodeID
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		if request, ok := message.(*allocateRequest); ok && request.Count == 0 {
+			recipients = append(recipients, to)
+		}
+		return false
+	}
+	var last domain.Revision
+	node.Run(func() {
+		node.client.suspectMember(6)
+		node.client.Allocate(minBusyCount, func(result Range) { last = result.Last })
+	})
+	reply := func(from domain.NodeID, count int64, counter domain.Revision) {
+		message := &allocateReply{Epoch: 1, Allocation: node.client.lastAllocationID, Count: count, Counter: counter}
+		node.Run(func() { node.Loop.Deliver(from, wire.Envelope{Message: message}) })
+	}
+	reply(2, minBusyCount, 33)
+	reply(3, minBusyCount, 34)
+	reply(4, minBusyCount, 35)
+	require.Equal(t, []domain.NodeID{2, 3}, recipients, "a suspected member makes the hedge delay useless")
+	reply(1, minBusyCount, 32)
+	require.Equal(t, []domain.NodeID{2, 3, 1}, recipients)
+	reply(2, 0, 35)
+	require.Zero(t, last)
+	reply(1, 0, 35)
+	require.Equal(t, domain.Revision(34), last)
+}
+
 func TestMinorityCannotAllocate(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1)
