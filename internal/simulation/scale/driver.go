@@ -80,9 +80,7 @@ type process struct {
 	wakeTime, busyTime time.Duration
 	// writerBusyTime is the end of the parallel writes, for which the model has one thread.
 	writerBusyTime time.Duration
-	// The loop is paused for pausedShare of the time: until pauseEndTime, and again from nextPauseTime.
-	pausedShare                 float64
-	pauseEndTime, nextPauseTime time.Duration
+	pauses         pauseSchedule
 	// unchargedReadCount is the number of packets that the current batch has received.
 	unchargedReadCount int
 }
@@ -166,7 +164,7 @@ func (p *process) scheduleBatch(wakeTime time.Duration) {
 			if p.wakeTime != wakeTime || !p.isLoopRunning() {
 				return
 			}
-			if resumeTime := p.skipPause(); resumeTime > wakeTime {
+			if resumeTime := p.pauses.findResumeTime(wakeTime); resumeTime > wakeTime {
 				p.wakeTime, p.busyTime = 0, resumeTime
 				p.scheduleBatch(resumeTime)
 			} else {
