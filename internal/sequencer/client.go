@@ -72,7 +72,7 @@ type Client struct {
 	// boundReads wait for triggerBoundRead.
 	boundReads       []boundRead
 	triggerBoundRead func()
-	// collecting is the shared allocation that has not chosen its offer yet, or nil.
+	// collecting is the shared allocation that lacks its choice or a majority of offers, or nil.
 	collecting *allocation
 	// active holds the incomplete allocations, oldest first.
 	active           []*allocation
@@ -350,7 +350,6 @@ func (c *Client) hedgeAllocation(a *allocation) {
 	}
 	a.resendDelay = c.getFirstResendDelay()
 	c.writeBack(a)
-	c.allowNextAllocation(a)
 }
 
 // writeBack sends the choice once to each member that has offered less. A member that has not answered gets no second
@@ -359,6 +358,10 @@ func (c *Client) writeBack(a *allocation) {
 	if recipients := a.offered &^ a.writtenBack; recipients != 0 {
 		a.writtenBack = a.offered
 		c.sendRequests(a, recipients)
+	}
+	// Without a majority, allocations that cannot complete would accumulate.
+	if a.offered.countMembers() >= getMajority(a.memberCount) {
+		c.allowNextAllocation(a)
 	}
 }
 

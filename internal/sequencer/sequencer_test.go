@@ -201,6 +201,19 @@ func TestWriteBackFollowsEachLowOffer(t *testing.T) {
 	require.Equal(t, domain.Revision(34), last)
 }
 
+func TestCallsShareOneAllocationWithoutAMajority(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.startMembers(1, 2, 3)
+	node, completedCount := c.startNode(10, 0), 0
+	for range 100 {
+		node.Run(func() { node.client.Allocate(minBusyCount, func(Range) { completedCount++ }) })
+		c.RunFor(10 * time.Millisecond)
+	}
+	require.Len(t, node.client.active, 1)
+	c.startMembers(4)
+	c.waitUntil(func() bool { return completedCount == 100 })
+}
+
 func TestMinorityCannotAllocate(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1)
