@@ -146,12 +146,11 @@ func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *
 
 // isLong reports whether many pages or chunks follow this one.
 func (l *List) isLong() bool {
-	const minPageCount = 8
 	pageLimit := l.request.Limit
 	if l.request.IsStream {
 		pageLimit = l.gateway.loop.Tuning.Lists.InitialSegmentKeyCount
 	}
-	return pageLimit > 0 && !l.request.IsCountOnly && l.spanCount/pageLimit >= minPageCount
+	return pageLimit > 0 && !l.request.IsCountOnly && l.spanCount/pageLimit >= l.gateway.loop.Tuning.Lists.LongPageCount
 }
 
 func (l *List) getNamespace() string {

@@ -45,7 +45,8 @@ type bypass struct {
 // awaitTurn reports whether l, which has counted its keys, has had to wait. It first calls release.
 func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, release func()) (hasWaited bool) {
 	loop := q.admission.loop
-	if (q.waiting.GetLength() == 0 && !q.admission.hasBacklog()) || (l.hasPriority && q.tryBypass(l.spanCount)) {
+	isIdle := q.waiting.GetLength() == 0 && !q.admission.hasBacklog()
+	if !loop.Tuning.Lists.AlwaysQueuesLongLists && (isIdle || (l.hasPriority && q.tryBypass(l.spanCount))) {
 		return false
 	}
 	release()

@@ -16,6 +16,10 @@ type Lists struct {
 	MinSegmentKeyCount, InitialSegmentKeyCount int64
 	// MinConsecutivePages is the number of pages of a list that the gateway serves before it reads further ones ahead.
 	MinConsecutivePages int
+	// A list with LongPageCount further pages is long. With AlwaysQueuesLongLists, a new one waits for its start even
+	// without a backlog. Production uses false; the simulation reaches that queue with it.
+	LongPageCount         int64
+	AlwaysQueuesLongLists bool
 	// MaxPageBytes bounds the decoded size of one read from a shard.
 	MaxPageBytes int64
 	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
@@ -33,6 +37,8 @@ func drawLists(random *rand.Rand) Lists {
 		MinSegmentKeyCount:     drawValue[int64](random, 100, 1, 2),
 		InitialSegmentKeyCount: drawValue[int64](random, 625, 1),
 		MinConsecutivePages:    drawValue(random, 3, 1),
+		LongPageCount:          drawValue[int64](random, 8, 1),
+		AlwaysQueuesLongLists:  drawValue(random, false, true),
 		MaxPageBytes:           drawValue[int64](random, 4<<20, 256),
 		BufferedResponseShare:  drawValue(random, 0.25, 0),
 		MinPacedBytes:          drawValue(random, 64<<10, 1),
