@@ -9,9 +9,9 @@ import (
 
 const (
 	startInterval = 10 * time.Millisecond
-	// One list starts in each maxStartInterval despite a backlog, and every list after maxStartDelay. That is half of an
-	// API server's request timeout.
-	maxStartInterval, maxStartDelay = 500 * time.Millisecond, 30 * time.Second
+	// One list starts in each maxStartInterval despite a backlog, and every list after maxStartDelay. That leaves
+	// time for a page within an API server's request timeout of 60 s.
+	maxStartInterval, maxStartDelay = 500 * time.Millisecond, 45 * time.Second
 	// bypassCount lists with priority bypass the queue in each activeListTimeout.
 	bypassCount = 8
 )
