@@ -61,6 +61,12 @@ func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revis
 			}
 		}
 	}
+	// After a failover, all writes of the outage are retries, and most keys have no stored version above since.
+	if !found {
+		if cached, _ := w.store.cache.NewKey(key).GetVersion(maxRevision, false); cached.IsLive() && cached.ModRevision <= since {
+			return event, false, nil
+		}
+	}
 	versions, err := w.view.seekLatest(key)
 	if versions != nil && !found {
 		if isFound, err := w.getRequestIndex(key).seekRequest(versions, key, id, since); !isFound {
