@@ -55,7 +55,7 @@ A run that switched the last change and these two in random order **is void**: t
 | Patch in `experiments/` | Evidence |
 |---|---|
 | `fewer-woken-workers.patch`: wake one gRPC worker for each 0.3 cores of work, and let it serve the parked ones | An earlier form saved 0.2 to 0.5 gateway cores, but had a read p50 of 9.5 and 11.4 ms against 6.8 and 8.3, in a fixed order |
-| `paced-drain.patch`: apply [the duty cycle](background-pacing.md) to the drain of a write buffer, which takes a core for about 130 ms on all replicas at once | Unmeasured |
+| `paced-drain.patch`, in 57b8de12: apply [the duty cycle](background-pacing.md) to the drain of a write buffer, which takes a core for about 130 ms on all replicas at once | Unmeasured |
 
 With both and the last change, on 3 CPUs, three alternating runs of 3 s had 2,700 to 3,900 sequential reads/s against 2,300 to 3,100, 97,000 to 107,000 with 512 readers against
 75,000 to 83,000, and 22,000 to 27,000 writes/s against 22,000 to 31,000.
@@ -97,5 +97,5 @@ Recycling the values of reads, which are now 37% of a gateway's allocated bytes.
 
 "Cores" is the busy time of the servers' CPUs. The roles' figures come from the processes' own counters, and their sum is 0.6 to 1.0 higher with the coordinators.
 
-**The last run is not diagnosed.** Its worst seconds were 3 to 6, with a p99 of up to 1,900 ms for reads and 4,000 for writes. Even its median second had 29 and 47.
+**The last run stalled**, [probably behind its flushes](background-pacing.md#the-duty-cycle-does-not-protect-the-log). Its worst seconds were 3 to 6, with a p99 of up to 1,900 ms for reads and 4,000 for writes. Even its median second had 29 and 47.
 The generator lagged by at most 41 ms, and the host withheld little CPU. The disk's latency was not recorded, and the nodes' logs were not kept.
