@@ -142,6 +142,7 @@ func TestIndexesStayExactThroughMovesCompactionKillsAndRestore(t *testing.T) {
 	f.Cluster = harness.StartCluster(t, harness.ClusterOptions{ShardCount: 2})
 	f.client = harness.NewClient(t, f.Endpoints)
 	f.RequireSubcommand(t, "restore", path)
+	f.checkLists(0)
 	// A restore does not wait for its indexes, and the status has the last periodic report of each shard.
 	harness.WaitUntil(t, "the restored index is complete", func() error {
 		if status := f.RequireSubcommand(t, "status"); !strings.Contains(status, "pods by label group: complete") {
