@@ -60,16 +60,21 @@ func (k *claimChecker) startRound(node *testNode, claim Claim, trust *Trust) {
 
 func TestFaultsKeepLaterLeadersAboveConfirmedRevisions(t *testing.T) {
 	deposedCount := 0
-	for seed := range uint64(120) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { deposedCount += runClaimScenario(t, seed) })
+	for seed := range uint64(150) {
+		memberCount := []int{3, 5, 3, 4, 1}[seed%5]
+		if seed >= 120 {
+			memberCount = []int{6, 6, 2}[seed%3]
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { deposedCount += runClaimScenario(t, seed, memberCount) })
 	}
 	require.Positive(t, deposedCount)
 	t.Logf("confirmations of deposed leaders: %d", deposedCount)
 }
 
-func runClaimScenario(t *testing.T, seed uint64) (deposedCount int) {
-	memberCount := []int{3, 5, 3, 4, 1}[seed%5]
+// startLossyCluster starts nine possible members and the clients 10 to 18, which use relays if seed is even.
+func startLossyCluster(t *testing.T, seed uint64, memberCount int) *testCluster {
 	c := newTestCluster(t, seed, memberCount)
+	c.state.Sequencer.HasBounds = true
 	if seed%2 == 0 {
 		c.enableRelays()
 	}
@@ -80,17 +85,21 @@ func runClaimScenario(t *testing.T, seed uint64) (deposedCount int) {
 		c.startNode(id+10, 0)
 	}
 	c.startEpochChanges(20)
-	k := &claimChecker{cluster: c, confirmed: map[uint64]domain.Revision{}, lowest: map[uint64]domain.Revision{}}
+	return c
+}
+
+// injectRandomFaults restarts and replaces members, pauses clients and cuts links. In between, it calls startCaller.
+func (c *testCluster) injectRandomFaults(startCaller func(*testNode)) {
 	for range 80 {
 		c.RunFor(c.DrawDuration(0, 60*time.Millisecond))
-		replicas, index := c.state.Shards[0].Replicas, c.Random.IntN(memberCount)
+		replicas, index := c.state.Shards[0].Replicas, c.Random.IntN(len(c.state.Shards[0].Replicas))
 		switch id := replicas[index].ID.GetNode(); c.Random.IntN(8) {
 		case 0, 1:
 			c.startNode(id, 1)
 		case 2:
 			c.nodes[10+c.Random.IntN(5)].Pause(c.DrawDuration(0, 300*time.Millisecond))
 		case 3, 4:
-			k.startLeader(c.nodes[10+c.Random.IntN(5)])
+			startCaller(c.nodes[10+c.Random.IntN(5)])
 		case 5:
 			linkMask := c.Random.Uint64() | c.Random.Uint64()
 			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return linkMask>>((from*9+to)%64)&1 != 0 }
@@ -103,6 +112,12 @@ func runClaimScenario(t *testing.T, seed uint64) (deposedCount int) {
 			}
 		}
 	}
+}
+
+func runClaimScenario(t *testing.T, seed uint64, memberCount int) (deposedCount int) {
+	c := startLossyCluster(t, seed, memberCount)
+	k := &claimChecker{cluster: c, confirmed: map[uint64]domain.Revision{}, lowest: map[uint64]domain.Revision{}}
+	c.injectRandomFaults(k.startLeader)
 	require.NoError(t, k.violation)
 	for term, revision := range k.confirmed {
 		for laterTerm, lowest := range k.lowest {

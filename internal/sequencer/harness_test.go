@@ -159,7 +159,9 @@ func (n *testNode) SealEpoch(task *eventloop.Task, epoch uint64) error {
 func (n *testNode) OpenEpoch(task *eventloop.Task, previous uint64) error {
 	return n.executeCommand(task, previous, true, func(state *cluster.State) {
 		base := state.Sequencer.Ceiling
-		state.Sequencer = cluster.Sequencer{Epoch: previous + 1, Members: state.ListSequencerCandidates(), Base: base, Ceiling: base + cluster.CeilingStep}
+		state.Sequencer = cluster.Sequencer{
+			Epoch: previous + 1, Members: state.ListSequencerCandidates(), Base: base, Ceiling: base + cluster.CeilingStep, HasBounds: state.Sequencer.HasBounds,
+		}
 	})
 }
 
