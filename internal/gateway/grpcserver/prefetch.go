@@ -2,8 +2,12 @@ package grpcserver
 
 import "github.com/rovana-cloud/kshard/internal/base/cpucache"
 
-// prefetchDistance is the number of commands between the prefetches of two levels of pointers.
-const prefetchDistance = 3
+const (
+	// prefetchDistance is the number of commands between the prefetches of two levels of pointers.
+	prefetchDistance = 3
+	// maxPrefetchedInputSize covers the TLS record of a point read.
+	maxPrefetchedInputSize = 256
+)
 
 // PrefetchingMessage is a Message that refers to memory which another processor has written.
 type PrefetchingMessage interface {
@@ -29,7 +33,28 @@ func (c *connection) prefetchForInput() {
 	cpucache.PrefetchSlice(c.headerTable.fields)
 	cpucache.PrefetchObject(c.client)
 	if c.session != nil {
-		cpucache.PrefetchObject(c.session.connection)
+		cpucache.PrefetchSlice(c.session.inputBuffer)
+		c.session.prefetchRegions(c.session.inputRegions[:])
+	}
+}
+
+// prefetchForOutput precedes the flush of the previous connection.
+func (c *connection) prefetchForOutput() {
+	if c.session != nil {
+		c.session.prefetchRegions(c.session.outputRegions[:])
+	}
+}
+
+func (s *tlsSession) findRegions() {
+	find := func(fieldNames ...string) cpucache.Region { return cpucache.FindRegion(s.connection, fieldNames...) }
+	s.inputRegions = [...]cpucache.Region{find("in", "cipher"), find("in", "cipher", "aead")}
+	s.outputRegions = [...]cpucache.Region{find("out", "cipher"), find("out", "cipher", "aead"), find("config")}
+}
+
+func (s *tlsSession) prefetchRegions(regions []cpucache.Region) {
+	cpucache.PrefetchObject(s.connection)
+	for _, region := range regions {
+		region.Prefetch()
 	}
 }
 

@@ -240,7 +240,10 @@ func (w *worker) runCommands() (commandCount int) {
 func (w *worker) flushConnections(writeLimit int) (remainingLimit int) {
 	connections := w.dirtyConnections
 	w.dirtyConnections = w.spareConnections
-	for _, c := range connections {
+	for index, c := range connections {
+		if index+1 < len(connections) {
+			connections[index+1].prefetchForOutput()
+		}
 		if c.isDirty = false; writeLimit <= 0 {
 			c.markDirty()
 			continue
