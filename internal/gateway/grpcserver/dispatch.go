@@ -7,11 +7,14 @@ import (
 
 // Between two ticks, a paced worker without a transfer is parked, and any goroutine may borrow it for a turn. Waking a
 // thread costs as much as several responses, so Flush wakes as many as the work needs, rather than one for each
-// worker. These helpers and the caller of Flush take the parked workers one at a time. A helper that starts late
-// therefore delays nothing. journal/worker-dispatch.md has the measurements.
+// worker. These helpers take the parked workers one at a time. journal/worker-dispatch.md has the measurements.
 const (
-	// threadWorkDuration is the estimated work for which Flush wakes one helper.
-	threadWorkDuration = 500 * time.Microsecond
+	// The caller of Flush does the work itself up to maxCallerWorkDuration, or while all workers together need less
+	// than maxLowUtilization cores. More would delay its own work.
+	maxCallerWorkDuration = 300 * time.Microsecond
+	maxLowUtilization     = 0.3
+	// helperWorkDuration is the estimated work for which Flush wakes one helper.
+	helperWorkDuration = 500 * time.Microsecond
 	// After maxPassCount passes or maxBorrowedWriteSize bytes of output, a borrower wakes the workers that still have work.
 	maxPassCount         = 3
 	maxBorrowedWriteSize = 768 << 10
@@ -23,7 +26,9 @@ type workMeter struct {
 	// busyTime and stepCount cover the turns since windowStart, which belongs to the caller of ReadRequests.
 	busyTime, stepCount atomic.Int64
 	windowStart         time.Duration
-	stepDuration        atomic.Int64
+	// These results are those of the last window.
+	stepDuration     atomic.Int64
+	isUtilizationLow atomic.Bool
 	// readCount covers the turns since the last tick. Flush has not yet seen postedReadCount, which is its previous value.
 	readCount, postedReadCount atomic.Int64
 }
@@ -36,7 +41,9 @@ func (m *workMeter) recordTurn(duration time.Duration, readCount, commandCount i
 
 func (m *workMeter) startTick(now time.Duration) {
 	if m.postedReadCount.Store(m.readCount.Swap(0)); now-m.windowStart >= costWindow {
-		m.stepDuration.Store(m.busyTime.Swap(0) / max(m.stepCount.Swap(0), 1))
+		busyTime := m.busyTime.Swap(0)
+		m.isUtilizationLow.Store(float64(busyTime) < maxLowUtilization*float64(now-m.windowStart))
+		m.stepDuration.Store(busyTime / max(m.stepCount.Swap(0), 1))
 		m.windowStart = now
 	}
 }
@@ -54,15 +61,17 @@ type helperPool struct {
 	activeCount atomic.Int32
 }
 
-// activateHelpers raises the number of active helpers to count, if enough are idle.
-func (p *helperPool) activateHelpers(count int) {
-	for range count - int(p.activeCount.Load()) {
+// activateHelpers raises the number of active helpers to count, if enough are idle. It reports whether any helper
+// will start another pass.
+func (p *helperPool) activateHelpers(count int) bool {
+	for range min(count, p.size) - int(p.activeCount.Load()) {
 		select {
 		case p.signal <- struct{}{}:
 			p.activeCount.Add(1)
 		default:
 		}
 	}
+	return p.activeCount.Load() > 0
 }
 
 func (s *Server) runHelper() {
@@ -71,6 +80,7 @@ func (s *Server) runHelper() {
 		case <-s.helpers.signal:
 			s.runParkedWorkers()
 			s.helpers.activeCount.Add(-1)
+			s.runParkedWorkers() // A Flush may have counted this helper after its last pass.
 		case <-s.acceptContext.Done():
 			return
 		}
@@ -84,14 +94,13 @@ func (s *Server) Flush() {
 	for _, w := range s.workers {
 		commandCount += w.wakeUnlessParked()
 	}
-	switch helperCount := int(s.meter.estimateDuration(commandCount) / threadWorkDuration); {
+	workDuration := s.meter.estimateDuration(commandCount)
+	switch helperCount := 1 + int(workDuration/helperWorkDuration); {
 	case commandCount == 0:
-	case helperCount > s.helpers.size:
-		// The caller limits the throughput at this load.
-		s.wakeWorkers()
-	default:
-		s.helpers.activateHelpers(helperCount)
+	case workDuration <= maxCallerWorkDuration || s.meter.isUtilizationLow.Load():
 		s.runParkedWorkers()
+	case helperCount > len(s.workers) || !s.helpers.activateHelpers(helperCount):
+		s.wakeWorkers()
 	}
 }
 

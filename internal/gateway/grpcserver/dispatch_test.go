@@ -24,9 +24,8 @@ func startParkedServer(t *testing.T) *Server {
 	return server
 }
 
-// The sweep would also run a stranded command, but only once a second.
 func TestConcurrentFlushesStrandNoCommand(t *testing.T) {
-	for _, stepDuration := range []time.Duration{0, threadWorkDuration / 2, threadWorkDuration, 4 * threadWorkDuration} {
+	for _, stepDuration := range []time.Duration{0, helperWorkDuration / 2, helperWorkDuration, 4 * helperWorkDuration} {
 		t.Run(fmt.Sprint("step of ", stepDuration), func(t *testing.T) {
 			server := startParkedServer(t)
 			server.meter.stepDuration.Store(int64(stepDuration))
@@ -71,4 +70,9 @@ func TestWorkEstimateFollowsTheMeasuredTurns(t *testing.T) {
 	meter.startTick(costWindow)
 	require.Equal(t, 350*time.Microsecond, meter.estimateDuration(5), "the tick reads as many sockets as the last one")
 	require.Equal(t, 50*time.Microsecond, meter.estimateDuration(5))
+	require.True(t, meter.isUtilizationLow.Load())
+
+	meter.recordTurn(costWindow/2, 0, 1)
+	meter.startTick(2 * costWindow)
+	require.False(t, meter.isUtilizationLow.Load())
 }

@@ -59,7 +59,7 @@ func TestCallsSucceedWhilePacingChanges(t *testing.T) {
 				case <-stop:
 					return
 				case <-time.After(time.Millisecond):
-					f.server.meter.stepDuration.Store(int64(threadWorkDuration) * int64(count%7) / 4)
+					f.server.meter.stepDuration.Store(int64(helperWorkDuration) * int64(count%7) / 4)
 					f.runTick()
 				}
 			}
