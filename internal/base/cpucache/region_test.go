@@ -13,7 +13,7 @@ func TestFindRegion(t *testing.T) {
 	root := &struct {
 		inner      inner
 		nilPointer *inner
-	}{inner: inner{target: target}}
+	}{inner: inner{target: target, missingTarget: nil}}
 	require.Equal(t, Region{unsafe.Pointer(target), 100}, FindRegion(root, "inner", "target"))
 	for _, path := range [][]string{{"inner"}, {"unknown", "target"}, {"nilPointer"}, {"nilPointer", "target"}, {"inner", "missingTarget"}, {"inner", "target", "length"}} {
 		region := FindRegion(root, path...)
