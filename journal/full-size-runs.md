@@ -1,6 +1,6 @@
 # The three full-size runs on separate machines
 
-State: prepared and rehearsed at a small size. None has run. All sizes below are computed, not measured.
+State: each has had a [short first attempt](#first-attempts), and **all three missed the SLO**. None has run at its full length, and the sizes for that are computed.
 `scripts/cluster/prepare_run.py` has the layouts, and [its README](../scripts/cluster/README.md#the-full-size-runs) the steps.
 
 ## The questions
@@ -41,6 +41,61 @@ That is 655 core-hours. One piece of work may use 1,000 and the project 6,000, s
 
 The questions are the same, but for minutes: does each layout form, fill and carry its load at all, and what fails first? Less history needs fewer disks, so
 `short-hour` has 12 storage machines and one for the backup (110 cores), and `short-headroom` has 24 (288 cores). `many-nodes` keeps its fleet. The estimate for all three is 220 core-hours.
+
+They took 55, 78 and 65 core-hours. The machines were VMs on shared hosts, of unequal processors, and their traffic passed through a tunnel with one thread on each.
+Latencies are p50/p99 in ms, over all generators. "Withheld" is the steal time that the machines reported.
+
+### 1. `short-hour`, on 57b8de12
+
+The fill of 12M objects took 125 s, and the first base of the backup 83 s. No run had a failed request or a violation.
+
+| Run | Read | Write | Watcher | Cores of kshard | Withheld |
+|---|---|---|---|---|---|
+| 60 s directly after the fill | 17/310 | 35/250 | 54/770 | 21.0 | 16.9 |
+| 10 minutes with the backup, after the three machines with the most steal time were replaced. Its first 90 s: | /59 | /150 | /190 | 24.5 over the run | 11.9 over the run |
+| The move: leases in 30 s, events in 68 s | /51 | /160 | /190 | | |
+| Lists of 4M pods: 47, 77 and 107 s, the last two into the storm | /160 | /140 | /220 | | |
+| The storm, which ended after 327 s, and a power cut of 20 s | /130 | /130 | behind | | |
+| 30 s afterwards, beside a verification of the backup | 21/89 | 37/89 | 47/140 | 19.8 | 11.4 |
+
+- The bare round trip under that load was 2 to 3 ms, and 6 to 16 at p99. Two in a row took up to 26 at p99, so no build could have met 25 for reads there.
+- That does not explain the medians. A read waited 4 ms for its replica and 10 for the sequencer. With an even number of members, writes always needed two rounds.
+  One machine had hidden that, and the six coordinators had never been timed over a network.
+- Each move copied 13 to 20 MiB/s, and the storm left cores idle. Both waited for round trips.
+- The replaced storage machine had its replicas back in under a minute, at 40 MB/s for each.
+- The backup took 0.6 cores and lagged by 1 to 2 s. Its verification had not ended after 4 minutes, so **it is unverified**.
+- The machines' image takes 20 GB of the disk, and counts toward the 30% that must stay free. The data thus has 11 GB and not 16. The full run needs a file system of its own for the data.
+
+### 2. `short-headroom`, on d70ea10b
+
+The fill of 50M objects took 204 s. In 60 s at 600,000 reads/s, 100,000 writes/s and 30,000 watches, **the cluster collapsed**: reads 70/22,000, writes 190/8,300, watchers 1,200/74,000,
+and 1.0M failed requests. The check found no violation. kshard took 83 cores, and the hosts withheld 51.
+
+The storage machines were too small: 4 cores with 10 to 20% idle, and caches that did not hold all objects. But the overload also fed itself. The gateways sent 1.3M messages/s, where 200,000
+would do, and the slowest storage nodes answered up to 220,000 a second. The full run needs storage machines of 8 cores.
+
+### 3. `many-nodes`, on 57b8de12
+
+A machine had 38 or 39 storage nodes, or 5 or 6 gateways. The 1,001 nodes formed and 736 of 915 parts were placed within 63 s. The fill took 146 s.
+**The fleet was saturated before the zone was lost**: kshard took about 120 cores for 850,000 messages/s, the hosts withheld about 70, and a storage machine's tunnel was 90% busy.
+
+| One of the better generators, in intervals of 10 s | Read | Write | Watcher |
+|---|---|---|---|
+| Before the loss | 28 to 51/90 to 630 | 73 to 120/900 to 3,900 | 180 to 320/1,200 to 4,700 |
+| The zone is down | 56 to 65/400 to 650 | 170 to 180/5,000 | 2,000 to 4,000/8,700 to 14,000 |
+| Its return, for 35 s, with 11,500 failed reads | 28 to 56/2,300 to 11,000 | 79 to 160/4,800 to 9,200 | up to 12,000/41,000 |
+| Afterwards | 24 to 30/38 to 58 | 66 to 100/160 to 590 | 100 to 250/170 to 25,000 |
+
+Thirteen of 15 generators finished, and their own checks found no violation. The other two still waited when the cluster was given back, so **the joint check did not run**.
+
+| Finding | Cause | State |
+|---|---|---|
+| Two minutes after the load, two gateways still named 146 live nodes as unreachable, and switched 15 routes a second to relays | A slow call made its peer silent until a ping was answered, and a gateway sent 40 pings a second. Each switch abandoned the calls to that peer. | Fixed. A late call gets one ping beyond the limit, while pings return promptly. My first fix lacked that condition, and sent 42% more probes over a congested link than its test allows. |
+| A type-wide watch stayed 200 s behind, and replayed 3,000 events/s, nine in a read | The abandoned calls, perhaps not alone | Not measured again |
+| Gateways on the slowest machines closed 160 connections a second | Their peers' acknowledgements took over 4 s | Open |
+| `kshard status` had 952 lines | It listed every rule | Fixed |
+
+The next attempt needs twice the machines at half the size, because the tunnel limits each machine's packets.
 
 ## What the runs do not show
 
