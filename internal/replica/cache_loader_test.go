@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -30,4 +33,68 @@ func TestCacheFreesAReleasedSpanInSeparateSteps(t *testing.T) {
 	c.RunFor(50 * time.Millisecond)
 	require.Greater(t, getCachedBytes(), initialBytes/2)
 	c.waitUntil("the sweep ends", func() bool { return getCachedBytes() < initialBytes/10 })
+}
+
+// restartWithColdLeader returns a restarted cluster, and the step without which its leader stays cold.
+func restartWithColdLeader(t *testing.T, version codec.Version) (c *testCluster, leaderStep func() error) {
+	c = startClusterInVersion(t, version)
+	c.putKey()
+	c.RunFor(time.Second)
+	firstSteps := map[domain.NodeID]func() error{}
+	c.onOpen = func(r *replica) { firstSteps[r.loop.ID] = r.store.TakeCacheStep() }
+	c.restartNodes()
+	c.RunFor(2 * tickInterval)
+	for _, follower := range c.followers {
+		require.NoError(t, firstSteps[follower.Loop.ID]())
+	}
+	c.RunFor(time.Second)
+	return c, firstSteps[c.leader.Loop.ID]
+}
+
+func (c *testCluster) countWarmFollowers() (count int) {
+	for _, follower := range c.followers {
+		if follower.service.IsWarm() {
+			count++
+		}
+	}
+	return count
+}
+
+func TestFollowersLoadAfterTheirLeaderAndRefuseMissesUntilThen(t *testing.T) {
+	c, leaderStep := restartWithColdLeader(t, codec.MaxVersion)
+	require.Zero(t, c.countWarmFollowers())
+	var outcomes []wire.ReplicaReadOutcome
+	c.client.Run(func() {
+		eventloop.Handle(c.client.Loop, func(_ eventloop.Caller, reply *wire.ReplicaReadReply) {
+			outcomes = append(outcomes, reply.Reads[0].Outcome)
+		})
+	})
+	readKey := func(node *testNode) wire.ReplicaReadOutcome {
+		outcomes = nil
+		c.client.Run(func() {
+			c.client.Loop.Notify(node.Loop.ID, &wire.ReplicaReadRequest{Keys: []wire.ReplicaReadKey{{Shard: testShard, Key: testKey}}})
+		})
+		c.waitUntil("the node answers the read", func() bool { return len(outcomes) > 0 })
+		return outcomes[0]
+	}
+	require.Equal(t, wire.ReplicaReadRefused, readKey(c.followers[0]))
+	require.Equal(t, wire.ReplicaReadOK, readKey(c.leader))
+	scan := &wire.ScanRequest{Target: testTarget, Span: testSpan, Revision: c.leader.service.findReplica(testShard).state.LastRevision}
+	require.Equal(t, wire.StatusBusy, c.callNode(c.followers[0], scan).GetHeader().Status)
+	require.Equal(t, wire.StatusOK, c.callNode(c.leader, scan).GetHeader().Status)
+
+	require.NoError(t, leaderStep())
+	c.waitUntil("both followers are warm", func() bool { return c.countWarmFollowers() == 2 })
+	require.Equal(t, wire.ReplicaReadOK, readKey(c.followers[0]))
+}
+
+func TestFollowersResumeTheirLoadsWithoutTheirLeader(t *testing.T) {
+	c, _ := restartWithColdLeader(t, codec.MaxVersion)
+	c.leader.Pause(time.Hour)
+	c.waitUntil("both followers are warm", func() bool { return c.countWarmFollowers() == 2 })
+}
+
+func TestLeaderSendsNoLoadNoticeBeforeVersion6(t *testing.T) {
+	c, _ := restartWithColdLeader(t, codec.Version5)
+	require.Equal(t, 2, c.countWarmFollowers())
 }

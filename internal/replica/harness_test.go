@@ -96,6 +96,8 @@ type testCluster struct {
 	// updates are the feed updates that the client has received.
 	updates     []*wire.FeedUpdate
 	lastAttempt uint64
+	// onOpen, unless nil, receives each replica that opens.
+	onOpen func(*replica)
 }
 
 func startCluster(t *testing.T) *testCluster { return startClusterInVersion(t, codec.MaxVersion) }
@@ -144,7 +146,11 @@ func (c *testCluster) startService(node *testNode) *rafthost.Host {
 		FS: limitedDisk{node.disk, node}, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
-			return node.service.NewMachine(group, db, seed)
+			machine, err := node.service.NewMachine(group, db, seed)
+			if err == nil && c.onOpen != nil {
+				c.onOpen(machine.(*replica))
+			}
+			return machine, err
 		},
 	})
 	require.NoError(c.t, err)

@@ -35,6 +35,7 @@ type replica struct {
 	closingState
 	lagState
 	feedSet
+	loadPriority
 }
 
 func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
@@ -126,6 +127,7 @@ func (r *replica) tick() {
 	r.endDisputedFeeds()
 	r.maintainFeeds()
 	r.reportReads()
+	r.updateLoadPriority()
 	r.repairer.StartRepairs()
 	if r.leader != nil {
 		r.leader.tick()

@@ -106,6 +106,10 @@ func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 		c.addVersion(key, closed, version)
 		return
 	}
+	if r.hasSecondaryLoad() {
+		c.addRefusal(key)
+		return
+	}
 	c.missCount, c.hasCallbacks = c.missCount+1, true
 	r.keys.readStoredKey(strings.Clone(key.Key), revision, func(version domain.KeyValue, isValid bool) {
 		if c.missCount--; isValid {

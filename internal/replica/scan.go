@@ -14,6 +14,10 @@ import (
 )
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
+	if r.isLoadSuspended.Load() {
+		r.refuse(caller, wire.StatusBusy)
+		return
+	}
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	sendPage := r.newScanResponder(caller, request.HasPriority)
 	if request.PageLimit > 0 && request.IsPinned && request.Hint == nil {

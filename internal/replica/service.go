@@ -111,6 +111,7 @@ func NewService(loop *eventloop.Loop, host *rafthost.Host, view *cluster.View, s
 	handleOnReplica(s, refuseIfDisputed((*replica).handleScan))
 	handleOnReplica(s, refuseIfDisputed((*replica).handleChanges))
 	handleOnReplica(s, (*replica).handleClosedNotice)
+	handleOnReplica(s, (*replica).handleLoadNotice)
 	handleOnReplica(s, (*replica).handleExportChecksum)
 	handleOnReplica(s, (*replica).handleSurvivorRequest)
 	handleOnReplica(s, (*replica).handleUnsubscribe)

@@ -126,6 +126,9 @@ func (s *sourceSelector) selectSources(shard domain.ShardID, now time.Duration) 
 	s.rankCandidates(shard, sources, now)
 	s.candidates = append(s.candidates, candidate{}, candidate{})
 	first, second := s.candidates[0], s.candidates[1]
+	if second.rank&health.RankRefusal != 0 {
+		second = candidate{} // Its next refusal would pass the read to the leader, although first may be about to answer.
+	}
 	sources.first, sources.second, sources.hedgeDelay, sources.selectionTime = first.node, second.node, min(s.getSlowLatency(first.latency), maxHedgeDelay), now
 	return sources
 }

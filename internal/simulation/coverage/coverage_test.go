@@ -46,6 +46,7 @@ var requiredFunctions = map[string]string{
 	"evacuation of slow nodes":          "placement.PlanEvacuation",
 	"updates in the disk reserve":       "replica.enqueueUnlessGrowing",
 	"balancing of leaders":              "placement.PlanTransfers",
+	"leaders load first":                "replica.handleLoadNotice",
 }
 
 func runCommand(t *testing.T, program string, arguments ...string) string {
