@@ -7,14 +7,15 @@ import (
 
 // Between two ticks, a paced worker without a transfer is parked, and any goroutine may borrow it for a turn. Waking a
 // thread costs as much as several responses, so Flush wakes as many as the work needs, rather than one for each
-// worker. These helpers take the parked workers one at a time. journal/worker-dispatch.md has the measurements.
+// worker. These helpers and the caller of Flush take the parked workers one at a time, so a helper that starts late
+// delays nothing. journal/worker-dispatch.md has the measurements.
 const (
-	// The caller of Flush does the work itself up to maxCallerWorkDuration, or while all workers together need less
-	// than maxLowUtilization cores. More would delay its own work.
-	maxCallerWorkDuration = 300 * time.Microsecond
-	maxLowUtilization     = 0.3
-	// helperWorkDuration is the estimated work for which Flush wakes one helper.
+	// helperWorkDuration is the estimated work for which Flush wakes one helper. It wakes none while all workers
+	// together need less than maxLowUtilization cores.
 	helperWorkDuration = 500 * time.Microsecond
+	maxLowUtilization  = 0.3
+	// maxStepDuration is about the cost of a wake-up. With longer steps, as for large values, borrowing saves little.
+	maxStepDuration = 30 * time.Microsecond
 	// After maxPassCount passes or maxBorrowedWriteSize bytes of output, a borrower wakes the workers that still have work.
 	maxPassCount         = 3
 	maxBorrowedWriteSize = 768 << 10
@@ -61,17 +62,15 @@ type helperPool struct {
 	activeCount atomic.Int32
 }
 
-// activateHelpers raises the number of active helpers to count, if enough are idle. It reports whether any helper
-// will start another pass.
-func (p *helperPool) activateHelpers(count int) bool {
-	for range min(count, p.size) - int(p.activeCount.Load()) {
+// activateHelpers raises the number of active helpers to count, if enough are idle.
+func (p *helperPool) activateHelpers(count int) {
+	for range count - int(p.activeCount.Load()) {
 		select {
 		case p.signal <- struct{}{}:
 			p.activeCount.Add(1)
 		default:
 		}
 	}
-	return p.activeCount.Load() > 0
 }
 
 func (s *Server) runHelper() {
@@ -80,7 +79,6 @@ func (s *Server) runHelper() {
 		case <-s.helpers.signal:
 			s.runParkedWorkers()
 			s.helpers.activeCount.Add(-1)
-			s.runParkedWorkers() // A Flush may have counted this helper after its last pass.
 		case <-s.acceptContext.Done():
 			return
 		}
@@ -94,13 +92,15 @@ func (s *Server) Flush() {
 	for _, w := range s.workers {
 		commandCount += w.wakeUnlessParked()
 	}
-	workDuration := s.meter.estimateDuration(commandCount)
-	switch helperCount := 1 + int(workDuration/helperWorkDuration); {
+	switch helperCount := int(s.meter.estimateDuration(commandCount) / helperWorkDuration); {
 	case commandCount == 0:
-	case workDuration <= maxCallerWorkDuration || s.meter.isUtilizationLow.Load():
+	case s.meter.isUtilizationLow.Load():
 		s.runParkedWorkers()
-	case helperCount > len(s.workers) || !s.helpers.activateHelpers(helperCount):
+	case helperCount > s.helpers.size || time.Duration(s.meter.stepDuration.Load()) > maxStepDuration:
 		s.wakeWorkers()
+	default:
+		s.helpers.activateHelpers(helperCount)
+		s.runParkedWorkers()
 	}
 }
 

@@ -25,16 +25,17 @@ func startParkedServer(t *testing.T) *Server {
 }
 
 func TestConcurrentFlushesStrandNoCommand(t *testing.T) {
-	for _, stepDuration := range []time.Duration{0, helperWorkDuration / 2, helperWorkDuration, 4 * helperWorkDuration} {
-		t.Run(fmt.Sprint("step of ", stepDuration), func(t *testing.T) {
+	for _, helperCount := range []int64{0, 1, 2, 3} {
+		t.Run(fmt.Sprint(helperCount, " helpers"), func(t *testing.T) {
 			server := startParkedServer(t)
-			server.meter.stepDuration.Store(int64(stepDuration))
+			server.meter.stepDuration.Store(int64(maxStepDuration))
 			var callers sync.WaitGroup
 			for range 4 {
 				callers.Go(func() {
 					for round := range 500 {
 						done, w := make(chan struct{}), server.workers[round%len(server.workers)]
 						w.enqueue(nil, outputItem{callback: func() { close(done) }})
+						server.meter.postedReadCount.Store(helperCount * int64(helperWorkDuration) / int64(maxStepDuration))
 						server.Flush()
 						<-done
 					}

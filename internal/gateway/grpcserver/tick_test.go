@@ -59,7 +59,8 @@ func TestCallsSucceedWhilePacingChanges(t *testing.T) {
 				case <-stop:
 					return
 				case <-time.After(time.Millisecond):
-					f.server.meter.stepDuration.Store(int64(helperWorkDuration) * int64(count%7) / 4)
+					f.server.meter.isUtilizationLow.Store(count%7 < 2)
+					f.server.meter.stepDuration.Store(int64(maxStepDuration) * int64(count%7) / 4)
 					f.runTick()
 				}
 			}
