@@ -136,14 +136,20 @@ func (e *Eraser) rewriteFiles(task *eventloop.Task, request nodeRequest, disk do
 	return errDiskChanged
 }
 
+// rewriteDatabase repeats only the rewrite of shard, so that frequent moves do not undo the progress of the other replicas.
 func (e *Eraser) rewriteDatabase(task *eventloop.Task, shard domain.ShardID) error {
 	for {
 		err := e.replicas.EraseDeletedValues(task, shard, func(step string) { e.pendingStep = fmt.Sprintf("shard %d: %s", shard, step) })
-		if !errors.Is(err, engine.ErrNoSpace) {
+		switch {
+		case errors.Is(err, engine.ErrNoSpace):
+			e.pendingStep = fmt.Sprintf("shard %d: waiting for disk space", shard)
+			task.Sleep(noSpaceDelay)
+		case errors.Is(err, replica.ErrSpanReleased):
+			e.pendingStep = fmt.Sprintf("shard %d: %v", shard, err)
+			task.Sleep(pollInterval)
+		default:
 			return err
 		}
-		e.pendingStep = fmt.Sprintf("shard %d: waiting for disk space", shard)
-		task.Sleep(noSpaceDelay)
 	}
 }
 
