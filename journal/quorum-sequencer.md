@@ -44,6 +44,8 @@ On quiet hosts, hedging at once raised p50 from 14.8 to 15.4 ms and lowered p99 
 The price is that a store which falls idle after such an allocation may report more than its last write: 30 of 200
 simulated cases with one member up to 3 ms late, when the threshold was two writes.
 
+[Later](jitter.md), an even number of members got a smaller quorum of offers.
+
 **First start.** A fetch-and-add at every start puts the three members of a new cluster 2^28 apart,
 and each hedge then jumps to the next one. The catalog records whether a member has ever started in
 the epoch. If not, no process has answered for it, and the base is its true counter.

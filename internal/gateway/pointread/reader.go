@@ -2,7 +2,7 @@
 //
 // A batch of reads goes to the sequencer and to replicas at the same time. The sequencer returns the
 // current revision and a bound for each key, which shows whether a replica read is current; package
-// sequencer has the argument. A read therefore takes one round trip, and waits for no particular node:
+// sequencer has the argument. A read therefore takes one or two round trips, and waits for no particular node:
 //
 //  1. A replica read that is late is requested from a second replica.
 //  2. A replica read that is not current is replaced by a read at the current revision, for which the replica
