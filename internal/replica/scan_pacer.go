@@ -34,7 +34,7 @@ type scanPacer struct {
 	probes []roundTripProbe
 }
 
-const probeWindow, minProbeCount = 40 * time.Millisecond, 3
+const probeWindow, minProbeCount = 100 * time.Millisecond, 3
 
 type roundTripProbe struct {
 	endTime, duration time.Duration
