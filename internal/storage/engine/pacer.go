@@ -16,8 +16,10 @@ import (
 const (
 	// Each write of the log starts a window, in which background work may write logWindowBytes. It ends with the next
 	// write, or after twice the write's duration. A slow disk therefore slows that work, instead of collecting a backlog
-	// that makes each sync longer than the one before. Urgent work may add urgentWindowFactor times the size of the write.
+	// that makes each sync longer than the one before. Urgent work may add urgentWindowFactor times the size of the write,
+	// and urgentBytesPerSecond. That exceeds the rate of snapshots, which bypass the log.
 	logWindowBytes, urgentWindowFactor = 256 << 10, 4
+	urgentBytesPerSecond               = 160 << 20
 	logPollInterval                    = time.Millisecond
 
 	// An allowance grows by commitFactor times the committed bytes, so flushes keep up at any rate of commits, and
@@ -87,7 +89,7 @@ func (p *Pacer) tryAdmitWrite(now time.Time, kind workKind, byteCount int, isUrg
 	p.updateAllowances(now)
 	maxWindowBytes, needsAllowance := logWindowBytes, !isUrgent && now.Sub(p.commitTime) < idleTime
 	if isUrgent {
-		maxWindowBytes += urgentWindowFactor * p.logWriteBytes
+		maxWindowBytes += urgentWindowFactor*p.logWriteBytes + int(urgentBytesPerSecond*now.Sub(p.windowStartTime).Seconds())
 	}
 	switch {
 	case needsAllowance && p.allowances[kind] < 0:

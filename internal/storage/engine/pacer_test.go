@@ -60,11 +60,13 @@ func TestSlowLogWriteAdmitsOneWindow(t *testing.T) {
 	pacer := &Pacer{}
 	pacer.beginLogWrite(testStartTime, logWriteBytes)
 	require.Equal(t, logWindowBytes, admitWrites(pacer, testStartTime, workCompaction, false))
-	require.Zero(t, admitWrites(pacer, testStartTime.Add(time.Minute), workFlush, false))
-	require.Equal(t, urgentWindowFactor*logWriteBytes, admitWrites(pacer, testStartTime.Add(time.Minute), workFlush, true))
-	pacer.endLogWrite(testStartTime.Add(time.Minute))
-	require.Zero(t, admitWrites(pacer, testStartTime.Add(time.Minute), workFlush, true))
-	require.Equal(t, 1<<30, admitWrites(pacer, testStartTime.Add(2*time.Minute), workFlush, false))
+	require.Equal(t, urgentWindowFactor*logWriteBytes, admitWrites(pacer, testStartTime, workFlush, true))
+	endTime := testStartTime.Add(time.Second)
+	require.Zero(t, admitWrites(pacer, endTime, workFlush, false))
+	require.Equal(t, urgentBytesPerSecond, admitWrites(pacer, endTime, workFlush, true))
+	pacer.endLogWrite(endTime)
+	require.Zero(t, admitWrites(pacer, endTime, workFlush, false))
+	require.Equal(t, 1<<30, admitWrites(pacer, endTime.Add(time.Second), workFlush, false))
 }
 
 func TestWorkIsUrgentIfSomethingDependsOnIt(t *testing.T) {
