@@ -108,7 +108,8 @@ def touch_memory(byte_count: int) -> None:
 @dataclass
 class CpuSample:
     unix_time: float
-    # The CPU seconds of the servers' CPUs ("busy"), of each role, and that the host withheld from all CPUs ("stolen").
+    # The CPU seconds of the servers' CPUs ("busy"), of each role without restarted nodes,
+    # and that the host withheld from all CPUs ("stolen").
     seconds: dict[str, float]
 
 
@@ -120,9 +121,10 @@ def take_cpu_sample(server_cpus: set[int], nodes: list[Report]) -> CpuSample:
             ticks["stolen"] += steal
             ticks["busy"] += user + nice + system + irq + softirq if int(name[3:]) in server_cpus else 0
     for node in nodes:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # --during may kill a node.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A killed node keeps its last count.
             fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
-            ticks[node["roles"][0]] += int(fields[11]) + int(fields[12])
+            node["ticks"] = int(fields[11]) + int(fields[12])
+        ticks[node["roles"][0]] += node.get("ticks", 0)
     return CpuSample(time.time(), {name: count / CLOCK_TICKS_PER_SECOND for name, count in ticks.items()})
 
 
