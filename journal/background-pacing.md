@@ -93,6 +93,18 @@ to the measured load. Three alternating runs of `scripts/measure_load.py steady 
 
 Its second run had a sync of 299 ms in a second with 13 MB of background writes. Pacing cannot hide a disk that stalls by itself.
 
+With the credit restored, in two alternating pairs of the same command, without withheld CPU:
+
+| Build | Storage cores | Read p99 | Write p50 | Write p99 | Worst second after the first |
+|---|---|---|---|---|---|
+| 815b2670 | 4.9, 5.2 | 22.5, 28.3 | 13.4, 15.3 | 37.7, 78.6 | 55, 190 |
+| With the pacing and the faster tick | 5.1, 5.0 | 18.0, 20.2 | 11.9, 11.5 | 27.5, 31.1 | 34, 43 |
+
+In the old build's two worst seconds, the real disk wrote 405 and 483 MB, and spent 72 and 83% of the time in cache flushes.
+
+**A window for each sync starved snapshots on a disk with slow syncs**, because they bypass the log. With 30 ms added to each `fdatasync`, the rebuild of 250 MB took 32 s,
+against 10 s in v0.5.0. Urgent work now also gets 160 MiB/s, and the rebuild takes 6 s. The runs above precede that change.
+
 ## Snapshots
 
 A node that lost its disk fetched all its shards at once, at 64 MiB/s each. They now share 128 MiB/s. That lengthens the repair of a

@@ -52,3 +52,21 @@ The same test, with 20 failovers that each follow 11 s of writes. Median, p90 an
 
 A client whose own link became slow then asked the followers of many shards, and failed `TestClientWithASlowLinkSendsFewProbes`. Sparing the followers that were late too did
 not help, because most had no open call. So only the first silent node in 500 ms gets the early search.
+
+## Under load
+
+`scripts/measure_load.py pause kill` stops the leader of the pods for 10 s. These runs had 1M objects in tmpfs, 25,000 writes/s and 50,000 reads/s on 11 CPUs of a busy VM.
+
+| Fault | Longest write | Seconds outside the SLO after the return |
+|---|---|---|
+| Pause | 330 | 1 |
+| Pause, with the change below | 283, 278 | 0 in both, of 4 measured |
+| Kill | 75, 55 | 2, 3 |
+
+The election followed the pause by 235 ms. All writes of the outage were then retries, and searching Pebble for their request IDs took 45 ms on each replica.
+A retry now searches nothing if the cache has a live version of its key from before the first attempt.
+
+A restarted node loaded its cache with seven eighths of the shared CPUs. Since ef3d9bd2 it takes a quarter of those while its leaders are warm, which this scenario has not measured.
+
+At the full reference load, one run of f43012fd had a longest write of 299 ms for the pause and 215 for the kill. **Most of its seconds missed the SLO**, also before the faults, for an unknown
+reason. After the kill, the return raised the write p99 of one second to 340 ms.

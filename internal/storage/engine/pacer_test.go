@@ -92,7 +92,11 @@ func TestWorkIsUrgentIfSomethingDependsOnIt(t *testing.T) {
 func TestFlushesAndCompactionsOfPebbleArePaced(t *testing.T) {
 	pool := NewPool(64 << 20)
 	pool.EnablePacing()
-	db := openTestDB(t, vfs.NewMem(), pool)
+	options := newTestOptions(vfs.NewMem())
+	options.DisableAutomaticCompactions = true // One could run during the assertions.
+	db, err := Open("", options, pool)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
 	requireAdmissions := func(err error) {
 		require.NoError(t, err)
 		require.Positive(t, pool.Pacer.windowBytes)
