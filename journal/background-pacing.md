@@ -98,7 +98,7 @@ With the credit restored, in two alternating pairs of the same command, without 
 | Build | Storage cores | Read p99 | Write p50 | Write p99 | Worst second after the first |
 |---|---|---|---|---|---|
 | 815b2670 | 4.9, 5.2 | 22.5, 28.3 | 13.4, 15.3 | 37.7, 78.6 | 55, 190 |
-| With the pacing and the faster tick | 5.1, 5.0 | 18.0, 20.2 | 11.9, 11.5 | 27.5, 31.1 | 34, 43 |
+| With the pacing | 5.1, 5.0 | 18.0, 20.2 | 11.9, 11.5 | 27.5, 31.1 | 34, 43 |
 
 In the old build's two worst seconds, the real disk wrote 405 and 483 MB, and spent 72 and 83% of the time in cache flushes.
 
