@@ -50,19 +50,28 @@ type simulatedCluster struct {
 	components  *node.Node
 	gateway     *gateway.Gateway
 	nodes       map[domain.NodeID]*world.Node
+	// gateways has nil for a node without that role.
+	gateways map[domain.NodeID]*gateway.Gateway
 
 	changes           []domain.KeyValue
 	pendingWriteCount int
 }
 
 func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gateway.Options) *simulatedCluster {
-	c := &simulatedCluster{World: world.New(seed), t: t, nodes: map[domain.NodeID]*world.Node{}}
+	return startCustomCluster(t, seed, storageNodeCount, 1, 0, options)
+}
+
+func startCustomCluster(t *testing.T, seed uint64, storageNodeCount, gatewayCount int, valueCacheBytes int64, options gateway.Options) *simulatedCluster {
+	c := &simulatedCluster{World: world.New(seed), t: t, nodes: map[domain.NodeID]*world.Node{}, gateways: map[domain.NodeID]*gateway.Gateway{}}
 	c.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	records := []cluster.Node{
 		{ID: coordinatorID, Roles: []cluster.Role{cluster.RoleCoordinator}}, {ID: gatewayID, Roles: []cluster.Role{cluster.RoleGateway}},
 	}
 	for index := range storageNodeCount {
 		records = append(records, cluster.Node{ID: firstStorageID + domain.NodeID(index), Roles: []cluster.Role{cluster.RoleStorage}})
+	}
+	for range gatewayCount - 1 {
+		records = append(records, cluster.Node{ID: domain.NodeID(len(records) + 1), Roles: []cluster.Role{cluster.RoleGateway}})
 	}
 	for index := range records {
 		records[index].PeerAddress = fmt.Sprintf("node%d:1", records[index].ID)
@@ -74,9 +83,10 @@ func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gatew
 		process.Run(func() {
 			started, err := node.Start(process.Loop, node.Options{
 				Nodes: records, KeyPrefix: keyspace.DefaultPrefix, Settings: settings, FS: vfs.NewMem(), Directory: "/data", Gateway: options,
-				AdjustPebbleOptions: world.DisableBackgroundWork,
+				AdjustPebbleOptions: world.DisableBackgroundWork, ValueCacheBytes: valueCacheBytes,
 			})
 			require.NoError(t, err)
+			c.gateways[record.ID] = started.Gateway
 			if record.ID == gatewayID {
 				c.gatewayNode, c.components, c.gateway = process, started, started.Gateway
 			}

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
@@ -19,6 +22,9 @@ const (
 	// of values that its jobs have read and not yet delivered.
 	maxQueuedMissCount = 32768
 	maxMissBytes       = 16 << 20
+	// A miss also fails if no job has taken it within maxMissQueueTime. That is less than a gateway waits for a replica
+	// read, so an overloaded node reads no keys that have been requested elsewhere since. See journal/retry-storm.md.
+	maxMissQueueTime = 50 * time.Millisecond
 )
 
 // missQueue shares a node's background jobs among the replicas that have cache misses.
@@ -55,6 +61,26 @@ func (q *missQueue) startJobs() {
 			q.startJobs()
 		})
 	}
+	q.expireMisses()
+}
+
+// expireMisses fails the misses that have waited for maxMissQueueTime.
+func (q *missQueue) expireMisses() {
+	var expired []cacheMiss
+	q.waiting = slices.DeleteFunc(q.waiting, func(k *keyReader) bool {
+		now, count := k.replica.loop.GetTime(), 0
+		for count < len(k.misses) && now-k.misses[count].queueTime >= maxMissQueueTime {
+			count++
+		}
+		expired = append(expired, k.misses[:count]...)
+		clear(k.misses[:count])
+		k.misses = k.misses[count:]
+		return len(k.misses) == 0
+	})
+	q.queuedCount -= len(expired)
+	for index := range expired {
+		expired[index].done(domain.KeyValue{}, wire.ReplicaReadBusy)
+	}
 }
 
 // keyReader reads single keys of one replica. Its caller has just checked that the replica owns the
@@ -70,7 +96,8 @@ type cacheMiss struct {
 	revision domain.Revision
 	// releaseCount is the count under which ownership was checked, which may be before the job begins.
 	releaseCount uint64
-	done         func(version domain.KeyValue, isValid bool)
+	queueTime    time.Duration
+	done         func(domain.KeyValue, wire.ReplicaReadOutcome)
 	// The background job sets the remaining fields.
 	version domain.KeyValue
 	isRead  bool
@@ -84,7 +111,9 @@ func (k *keyReader) readKey(key string, revision domain.Revision, maxValueBytes 
 	if version, isCached := k.readCachedKey(key, revision, maxValueBytes); isCached {
 		done(version, len(version.Value) <= maxValueBytes)
 	} else {
-		k.readStoredKey(key, revision, done)
+		k.readStoredKey(key, revision, func(version domain.KeyValue, outcome wire.ReplicaReadOutcome) {
+			done(version, outcome == wire.ReplicaReadOK)
+		})
 	}
 }
 
@@ -96,16 +125,16 @@ func (k *keyReader) readCachedKey(key string, revision domain.Revision, maxValue
 		(len(version.Value) > maxValueBytes || r.applier.verifier.verifyVersion(&version))
 }
 
-func (k *keyReader) readStoredKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {
+func (k *keyReader) readStoredKey(key string, revision domain.Revision, done func(domain.KeyValue, wire.ReplicaReadOutcome)) {
 	q := k.queue
 	if q.queuedCount >= maxQueuedMissCount {
-		done(domain.KeyValue{}, false)
+		done(domain.KeyValue{}, wire.ReplicaReadBusy)
 		return
 	}
 	if q.queuedCount++; len(k.misses) == 0 {
 		q.waiting = append(q.waiting, k)
 	}
-	k.misses = append(k.misses, cacheMiss{key: key, revision: revision, releaseCount: k.replica.state.ReleaseCount, done: done})
+	k.misses = append(k.misses, cacheMiss{key: key, revision: revision, releaseCount: k.replica.state.ReleaseCount, queueTime: k.replica.loop.GetTime(), done: done})
 	q.triggerJobs()
 }
 
@@ -115,7 +144,7 @@ func (k *keyReader) prefetchKey(key string) {
 		return
 	}
 	if _, isCached := k.replica.store.GetCached(key, cluster.MaxRevision); !isCached {
-		k.readStoredKey(key, cluster.MaxRevision, func(domain.KeyValue, bool) {})
+		k.readStoredKey(key, cluster.MaxRevision, func(domain.KeyValue, wire.ReplicaReadOutcome) {})
 	}
 }
 
@@ -137,7 +166,11 @@ func (k *keyReader) readMisses(misses []cacheMiss) error {
 func (k *keyReader) deliverMisses(misses []cacheMiss, isValid bool) {
 	for _, miss := range misses {
 		k.queue.heldBytes.Add(-int64(len(miss.version.Value)))
-		miss.done(miss.version, isValid && miss.isRead && miss.releaseCount == k.replica.state.ReleaseCount)
+		if isValid && miss.isRead && miss.releaseCount == k.replica.state.ReleaseCount {
+			miss.done(miss.version, wire.ReplicaReadOK)
+		} else {
+			miss.done(domain.KeyValue{}, wire.ReplicaReadRefused)
+		}
 	}
 	clear(misses)
 }

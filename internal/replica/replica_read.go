@@ -111,11 +111,11 @@ func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 		return
 	}
 	c.missCount, c.hasCallbacks = c.missCount+1, true
-	r.keys.readStoredKey(strings.Clone(key.Key), revision, func(version domain.KeyValue, isValid bool) {
-		if c.missCount--; isValid {
+	r.keys.readStoredKey(strings.Clone(key.Key), revision, func(version domain.KeyValue, outcome wire.ReplicaReadOutcome) {
+		if c.missCount--; outcome == wire.ReplicaReadOK {
 			c.addVersion(key, closed, version)
 		} else {
-			c.addRefusal(key)
+			c.addRead(wire.ReplicaRead{Index: key.Index, Outcome: outcome})
 		}
 		c.scheduleReply()
 	})

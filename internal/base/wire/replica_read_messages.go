@@ -71,6 +71,8 @@ const (
 	ReplicaReadRefused
 	// ReplicaReadTooLarge means that the value needs the flow control of a ReadRequest.
 	ReplicaReadTooLarge
+	// ReplicaReadBusy means that the key is not cached, and that the node has more cache misses than it can read in time.
+	ReplicaReadBusy
 )
 
 // ReplicaRead answers one ReplicaReadKey.

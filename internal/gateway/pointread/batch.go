@@ -11,7 +11,7 @@ import (
 )
 
 // After its hedge, a batch waits for fallbackFactor hedge delays, and at least for minFallbackDelay,
-// before it hands its remaining reads to the leaders.
+// before it hands its remaining reads to the leaders or to a later batch.
 const (
 	fallbackFactor   = 4
 	minFallbackDelay = 100 * time.Millisecond
@@ -26,7 +26,7 @@ type read struct {
 	waitTime time.Duration
 	// source is the node that supplied the replica read, or until then the one that was asked first.
 	source domain.NodeID
-	// done is nil once the read is answered or belongs to the leader.
+	// done is nil once the read is answered, or belongs to the leader or the window.
 	done func(*wire.ReadReply)
 	// If hasReplicaRead is set, reply.KeyValue is the key's state at the revision closed, which its replica had
 	// closed then. Only such a state can be validated.
@@ -107,7 +107,14 @@ func (b *batch) requestReplicaReads() {
 	b.timer = b.reader.loop.RunAfter(hedgeDelay, func() {
 		b.hedgeReads()
 		b.timer = b.reader.loop.RunAfter(max(fallbackFactor*hedgeDelay, minFallbackDelay), func() {
-			b.visitOpenReads(func(_ int, open *read) { b.passToLeader(open) })
+			b.visitOpenReads(func(_ int, open *read) {
+				// While the shard answers other reads, one without any reply is late because of its replicas' load.
+				if !open.hasReplicaRead && open.window.answerTime > b.reader.loop.GetTime()-minFallbackDelay {
+					b.returnToWindow(open)
+				} else {
+					b.passToLeader(open)
+				}
+			})
 		})
 	})
 }
@@ -150,9 +157,12 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.ReplicaReadReply) {
 		case answer.Outcome == wire.ReplicaReadTooLarge:
 			b.reader.statistics.LeaderCount++
 			b.reader.large.readKey(open.key, b.closeRead(open))
+		case answer.Outcome == wire.ReplicaReadBusy:
+			b.reader.sources.recordRefusal(open.window.shard, node, busyLifetime)
+			b.returnToWindow(open)
 		case answer.Outcome != wire.ReplicaReadOK, !b.reader.loop.ValueVerifier.IsVersionIntact(&version):
 			if answer.Outcome == wire.ReplicaReadRefused {
-				b.reader.sources.recordRefusal(open.window.shard, node)
+				b.reader.sources.recordRefusal(open.window.shard, node, refusalLifetime)
 			}
 			b.passToLeader(open)
 		case reply.Revision != 0:
@@ -197,7 +207,7 @@ func (b *batch) validateReplicaRead(index int) {
 }
 
 func (b *batch) answerRead(open *read) {
-	open.reply.Revision = b.current
+	open.reply.Revision, open.window.answerTime = b.current, b.reader.loop.GetTime()
 	if open.reply.KeyValue.IsLive() {
 		open.reply.KeyValue.Key = open.key
 	}
@@ -208,11 +218,20 @@ func (b *batch) passToLeader(open *read) {
 	b.reader.readFromLeader(open.key, open.waitTime, b.closeRead(open))
 }
 
+func (b *batch) returnToWindow(open *read) {
+	open.window.returnRead(open.key, b.startTime-open.waitTime, b.removeRead(open))
+}
+
 // closeRead returns the callback of open, which the caller must complete.
 func (b *batch) closeRead(open *read) func(*wire.ReadReply) {
+	open.window.releaseRead(b.reader.loop.GetTime() - b.startTime)
+	return b.removeRead(open)
+}
+
+// removeRead is closeRead for a read that keeps its slot in the window.
+func (b *batch) removeRead(open *read) func(*wire.ReadReply) {
 	done := open.done
 	open.done = nil
-	open.window.releaseRead(b.reader.loop.GetTime() - b.startTime)
 	b.openCount--
 	if b.openCount == 0 {
 		b.timer.Stop()

@@ -7,7 +7,8 @@
 //  1. A replica read that is late is requested from a second replica.
 //  2. A replica read that is not current is replaced by a read at the current revision, for which the replica
 //     first closes a revision above the bound.
-//  3. Any other obstacle hands the read to the shard's leader, whose client retries and queues.
+//  3. A read that a replica is too busy for returns to its shard's window, and a later batch asks the best replica again.
+//  4. Any other obstacle hands the read to the shard's leader, whose client retries and queues.
 //
 // Everything in this package belongs to the node's event loop.
 package pointread

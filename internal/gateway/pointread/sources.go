@@ -18,8 +18,8 @@ const (
 	// A sample has the weight of the time since the previous one in latencyWindow, and at least minSampleWeight.
 	latencyWindow   = 500 * time.Millisecond
 	minSampleWeight = 1.0 / 16
-	// refusalLifetime is how long a replica is avoided after it has refused a key.
-	refusalLifetime = time.Second
+	// refusalLifetime is how long a replica is avoided after it has refused a key, and busyLifetime after it was busy.
+	refusalLifetime, busyLifetime = time.Second, 100 * time.Millisecond
 	// maxHedgeDelay bounds the waits of a batch. The estimate of a silent node is as long as its outage.
 	maxHedgeDelay = 200 * time.Millisecond
 )
@@ -48,7 +48,7 @@ type shardSources struct {
 	// hedgeDelay is the time after which a reply of first is late.
 	hedgeDelay    time.Duration
 	selectionTime time.Duration
-	// avoidedUntil holds the end of each node's refusalLifetime.
+	// avoidedUntil holds the end of each node's refusalLifetime or busyLifetime.
 	avoidedUntil map[domain.NodeID]time.Duration
 }
 
@@ -110,8 +110,9 @@ func (s *sourceSelector) recordLatency(id domain.NodeID, latency time.Duration, 
 }
 
 // recordRefusal requires an earlier selectSources of shard.
-func (s *sourceSelector) recordRefusal(shard domain.ShardID, node domain.NodeID) {
-	s.shards[shard].avoidedUntil[node] = s.loop.GetTime() + refusalLifetime
+func (s *sourceSelector) recordRefusal(shard domain.ShardID, node domain.NodeID, lifetime time.Duration) {
+	avoidedUntil := s.shards[shard].avoidedUntil
+	avoidedUntil[node] = max(avoidedUntil[node], s.loop.GetTime()+lifetime)
 }
 
 // selectSources computes its result once for all calls with the same now.

@@ -11,7 +11,8 @@ import (
 
 // Each read that ends within minFallbackDelay widens a full window by one, up to tuning.PointReads.MaxOpenCount, and each
 // slower one narrows it. A saturated link thus delays no read until its batch passes it to the leader, which would send it again.
-const minWindowSize, initialWindowSize = 256, 1024
+// Each read that returns to the window narrows it as far as minBusyWindowSize, so an overload repeats about one read for each that ends.
+const minBusyWindowSize, minWindowSize, initialWindowSize = 16, 256, 1024
 
 // readWindow bounds the reads of one shard that are in batches. The others wait for a later batch, so
 // that an overload does not raise the cost of a read.
@@ -20,6 +21,8 @@ type readWindow struct {
 	shard     domain.ShardID
 	size      int
 	openCount int
+	// answerTime is when a batch last answered a read.
+	answerTime time.Duration
 	// waiting has a group for each type. Unless it is empty, the window is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[string, waitingRead]
 	triggerAdmission func()
@@ -48,12 +51,25 @@ func (w *readWindow) addRead(key string, done func(*wire.ReadReply)) {
 		w.reader.openRead(w, key, 0, done)
 		return
 	}
+	w.pushRead(key, w.reader.loop.GetTime(), done)
+}
+
+func (w *readWindow) pushRead(key string, startTime time.Duration, done func(*wire.ReadReply)) {
 	scope := w.reader.view.GetState().GetLayout().ParseScope(key)
-	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, w.reader.loop.GetTime())
+	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, startTime)
+}
+
+// returnRead replaces releaseRead for a read that a later batch must repeat.
+func (w *readWindow) returnRead(key string, startTime time.Duration, done func(*wire.ReadReply)) {
+	w.size, w.openCount = max(w.size-1, minBusyWindowSize), w.openCount-1
+	w.pushRead(key, startTime, done)
+	w.triggerAdmission()
 }
 
 func (w *readWindow) releaseRead(latency time.Duration) {
-	if latency >= minFallbackDelay {
+	if w.size < minWindowSize {
+		w.size++
+	} else if latency >= minFallbackDelay {
 		w.size = max(w.size-1, minWindowSize)
 	} else if !w.waiting.IsEmpty() && w.size < w.reader.loop.Tuning.PointReads.MaxOpenCount {
 		w.size++

@@ -40,15 +40,50 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			w.RunFor(time.Second)
 			requestCount = 0
 			w.RunFor(time.Second)
-			require.InDelta(t, minWindow*int(time.Second/(100*time.Millisecond)), requestCount, float64(minWindow))
+			require.InDelta(t, minRetryRate, requestCount, 10)
 
 			if finalStatus == wire.StatusOK {
 				header.Status = wire.StatusOK
+				w.RunFor(150 * time.Millisecond)
+				require.Equal(t, readCount, statusCounts[wire.StatusOK], "reads that succeed within a backoff of the recovery")
 			}
 			w.RunFor(RequestTimeout - time.Second)
 			require.Equal(t, map[wire.Status]int{finalStatus: readCount}, statusCounts)
 		})
 	}
+}
+
+func TestRetriesOfWritesFollowTheCapacityOfTheShard(t *testing.T) {
+	const writeCount, acceptInterval = 4000, time.Millisecond
+	w := world.New(1)
+	defer w.Close()
+	leader, header := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+	answerProbes(leader, &header)
+	var acceptTime time.Duration
+	requestCount, successCount := 0, 0
+	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.WriteRequest) {
+		reply := &wire.WriteReply{Header: header}
+		// The leader's queue holds 50 writes.
+		if requestCount++; acceptTime > w.GetTime()+50*acceptInterval {
+			reply.Status = wire.StatusBusy
+			leader.Reply(caller, reply)
+			return
+		}
+		acceptTime = max(acceptTime, w.GetTime()) + acceptInterval
+		leader.RunAfter(acceptTime-w.GetTime(), func() { leader.Reply(caller, reply) })
+	})
+	gateway := w.StartNode(2)
+	gateway.Run(func() {
+		client := New(gateway.Loop, newView([]domain.NodeID{1}), func() domain.Revision { return 1 })
+		for range writeCount {
+			client.Write(wire.Write{Key: "key"}, func(reply *wire.WriteReply) {
+				require.Equal(t, wire.StatusOK, reply.Status)
+				successCount++
+			})
+		}
+	})
+	require.True(t, w.RunUntil(writeCount*acceptInterval*11/10, func() bool { return successCount == writeCount }))
+	require.Less(t, requestCount, writeCount*7/2)
 }
 
 // slowShard is a client of one scripted shard that answers one read per serviceTime, in order,

@@ -39,6 +39,7 @@ type shardState struct {
 	window           int
 	// retryingCount is the number of elements of operations with isRetrying set.
 	retryingCount int
+	retries       retryBudget
 	// largeBytes is the sum of getLargeBytes over operations.
 	largeBytes int
 	// probeTime is when all replicas were last probed, and probedNodes are those with an open probe.
@@ -56,6 +57,7 @@ func (c *Client) getShard(id domain.ShardID) *shardState {
 	if shard == nil {
 		shard = &shardState{client: c, id: id, window: c.loop.Tuning.ShardClient.MinWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
 		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
+		shard.retries.initialize(c.loop)
 		c.shards[id] = shard
 	}
 	return shard
@@ -139,7 +141,7 @@ func (s *shardState) startMonitor() bool {
 }
 
 // monitorLeader runs while the shard has operations or failed scans, or is down. It looks for a new leader when
-// the known one is silent, and expires the operations that wait for one or for admission.
+// the known one is silent, and expires the operations that wait for one, for admission or for a retry.
 func (s *shardState) monitorLeader() {
 	isDown := s.isDown() && s.client.view.GetState().FindShard(s.id) != nil
 	if s.operations.Len()+s.failedScanCount == 0 && !isDown {
@@ -155,7 +157,7 @@ func (s *shardState) monitorLeader() {
 	if !s.waiting.IsEmpty() {
 		s.triggerAdmission()
 	}
-	if s.leader == 0 {
+	if s.leader == 0 || len(s.retries.waiting) > 0 {
 		s.dispatchOperations(func(op *operation) bool { return op.deadline <= s.client.loop.GetTime() })
 	}
 }

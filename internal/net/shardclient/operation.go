@@ -274,6 +274,7 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 		op.retryLater()
 	default:
 		op.shard.adjustWindow()
+		op.shard.retries.addSuccess()
 		op.finish(reply)
 	}
 }
@@ -285,7 +286,7 @@ func (op *operation) retryAfter(delay time.Duration) {
 		op.isRetrying = true
 		op.shard.retryingCount++
 	}
-	op.backoff = op.client.loop.RunAfter(delay, op.dispatch)
+	op.backoff = op.client.loop.RunAfter(delay, op.startRetry)
 }
 
 func (op *operation) finish(reply wire.ShardReply) {
