@@ -75,3 +75,5 @@ Single runs of `scripts/measure_load.py` at the reference rates. No finished run
 
 The pacer's minimum of 32 MiB/s for each of six nodes would allow the storm's 29 GB of stored values in 145 s, so it probably sets the time once the CPUs are full. That was not traced with 4M objects.
 Two leads follow from it. Long lists that hash to one replica share that node's rate. And a list that is alone is still prefetched by all four gateways, which spends the rate several times.
+
+[storm-order.md](storm-order.md) follows both leads.
