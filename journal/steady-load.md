@@ -54,7 +54,7 @@ A run that switched the last change and these two in random order **is void**: t
 
 | Patch in `experiments/` | Evidence |
 |---|---|
-| `fewer-woken-workers.patch`: wake one gRPC worker for each 0.3 cores of work, and let it serve the parked ones | An earlier form saved 0.2 to 0.5 gateway cores, but had a read p50 of 9.5 and 11.4 ms against 6.8 and 8.3, in a fixed order |
+| `fewer-woken-workers.patch`, in 57b8de12 and [since replaced](worker-dispatch.md): wake one gRPC worker for each 0.3 cores of work, and let it serve the parked ones | An earlier form saved 0.2 to 0.5 gateway cores, but had a read p50 of 9.5 and 11.4 ms against 6.8 and 8.3, in a fixed order |
 | `paced-drain.patch`, in 57b8de12: apply [the duty cycle](background-pacing.md) to the drain of a write buffer, which takes a core for about 130 ms on all replicas at once | Unmeasured |
 
 With both and the last change, on 3 CPUs, three alternating runs of 3 s had 2,700 to 3,900 sequential reads/s against 2,300 to 3,100, 97,000 to 107,000 with 512 readers against
@@ -80,7 +80,7 @@ The default indexes take 0.15 cores over all replicas, half of it to decompress 
 
 ## Not tried
 
-Recycling the values of reads, which are now 37% of a gateway's allocated bytes. Starting the flushes of a shard's replicas at different times. Edge-triggered epoll, at most 0.06 cores.
+Starting the flushes of a shard's replicas at different times. Recycling the values of reads and edge-triggered epoll were [measured later](worker-dispatch.md#built-and-not-kept).
 
 ## Beside v0.5.0
 
