@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 )
@@ -96,4 +97,40 @@ func TestReadsLeaveAnOverloadedLeader(t *testing.T) {
 	t.Logf("%d messages and %d requested keys for %d answers", load.messageCount, load.requestedKeyCount, len(load.latencies))
 	require.Less(t, slices.Max(load.latencies), 3*slowDiskDelay)
 	require.Less(t, load.requestedKeyCount, load.readCount*3/2)
+}
+
+func TestSlowCacheMissIsAnsweredBesideCacheHits(t *testing.T) {
+	const diskDelay = 300 * time.Millisecond
+	c := startUncachedCluster(t)
+	// The value exceeds what the cache stores, so each attempt reads the disk.
+	largeKey, value := c.changes[0].Key+"-large", make([]byte, 24<<10)
+	for index := range value {
+		value[index] = byte(c.Random.Uint64())
+	}
+	c.gatewayNode.Run(func() {
+		write := wire.Write{Key: largeKey, Mutation: wire.MutationPut, Value: payload.EncodeWithChecksum(largeKey, value)}
+		c.gateway.Write(write, func(_ *wire.WriteReply, err error) { require.NoError(t, err) })
+	})
+	c.RunFor(time.Second)
+	read := func(key string, done func(*wire.ReadReply, error)) {
+		c.nodes[gatewayID].Run(func() { c.gateways[gatewayID].Read(key, done) })
+	}
+	readCachedKey := func() {
+		read(c.changes[0].Key, func(*wire.ReadReply, error) {})
+		c.RunFor(2 * time.Millisecond)
+	}
+	readCachedKey()
+	for id := firstStorageID; id < firstStorageID+3; id++ {
+		c.nodes[id].MinDiskDelay = diskDelay
+	}
+	startTime, latency := c.GetTime(), time.Duration(0)
+	read(largeKey, func(_ *wire.ReadReply, err error) {
+		require.NoError(t, err)
+		latency = c.GetTime() - startTime
+	})
+	for latency == 0 {
+		readCachedKey()
+	}
+	require.Greater(t, latency, diskDelay)
+	require.Less(t, latency, 3*diskDelay)
 }

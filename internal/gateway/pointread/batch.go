@@ -11,7 +11,7 @@ import (
 )
 
 // After its hedge, a batch waits for fallbackFactor hedge delays, and at least for minFallbackDelay,
-// before it hands its remaining reads to the leaders or to a later batch.
+// before it hands its remaining reads to the leaders.
 const (
 	fallbackFactor   = 4
 	minFallbackDelay = 100 * time.Millisecond
@@ -107,14 +107,7 @@ func (b *batch) requestReplicaReads() {
 	b.timer = b.reader.loop.RunAfter(hedgeDelay, func() {
 		b.hedgeReads()
 		b.timer = b.reader.loop.RunAfter(max(fallbackFactor*hedgeDelay, minFallbackDelay), func() {
-			b.visitOpenReads(func(_ int, open *read) {
-				// While the shard answers other reads, one without any reply is late because of its replicas' load.
-				if !open.hasReplicaRead && open.window.answerTime > b.reader.loop.GetTime()-minFallbackDelay {
-					b.returnToWindow(open)
-				} else {
-					b.passToLeader(open)
-				}
-			})
+			b.visitOpenReads(func(_ int, open *read) { b.passToLeader(open) })
 		})
 	})
 }
@@ -207,7 +200,7 @@ func (b *batch) validateReplicaRead(index int) {
 }
 
 func (b *batch) answerRead(open *read) {
-	open.reply.Revision, open.window.answerTime = b.current, b.reader.loop.GetTime()
+	open.reply.Revision = b.current
 	if open.reply.KeyValue.IsLive() {
 		open.reply.KeyValue.Key = open.key
 	}

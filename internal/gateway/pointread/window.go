@@ -21,8 +21,6 @@ type readWindow struct {
 	shard     domain.ShardID
 	size      int
 	openCount int
-	// answerTime is when a batch last answered a read.
-	answerTime time.Duration
 	// waiting has a group for each type. Unless it is empty, the window is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[string, waitingRead]
 	triggerAdmission func()
