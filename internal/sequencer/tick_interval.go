@@ -48,8 +48,8 @@ type loadMeter struct {
 	clients        map[domain.NodeID]struct{}
 }
 
-// addOperations reports whether it has started a new window.
-func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count int64) (isNewWindow bool) {
+// addOperations reports whether it has started a new window, and updated last.
+func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count int64) (isUpdated bool) {
 	if m.clients == nil {
 		m.clients = map[domain.NodeID]struct{}{}
 	}
@@ -59,8 +59,6 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 	}
 	elapsed := now - m.windowStart
 	if elapsed < loadWindow {
-		// A step in the load shows as soon as this window has more operations than the previous one.
-		m.last.OperationRate = max(m.last.OperationRate, m.operationCount*int64(time.Second/loadWindow))
 		return false
 	}
 	m.last = load{OperationRate: int64(float64(m.operationCount) / elapsed.Seconds()), ClientCount: int64(len(m.clients))}
@@ -69,25 +67,21 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 	return true
 }
 
-// computeLimitShare returns the fraction of its limit that the interval should have. That is zero for a few clients
-// that wait for each answer, however fast they are: each adds at most one operation per round trip.
-func computeLimitShare(thresholds *tuning.Tick, measured load, roundTrip time.Duration) float64 {
-	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
-	return min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
-}
-
-// computeTickInterval returns the interval of a gateway. A node without one multiplies it by storageFactor.
+// computeTickInterval returns zero for a few clients that wait for each answer, however fast they are:
+// each adds at most one operation per round trip. A node without a gateway multiplies interval by storageFactor.
 //
 // Each tick costs a storage node an allocation, a log sync and their wake-ups, however few writes it has. With many
 // such nodes, they therefore use every second tick of the gateways, which delays no read. See journal/many-shards.md.
 func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration, leadingNodeCount int) (interval time.Duration, storageFactor int) {
+	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
+	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
 	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), thresholds.MaxInterval)
 	storageFactor = 1
 	if leadingNodeCount >= thresholds.MinLeadingNodeCount && 2*limit.Round(tickResolution) <= thresholds.MaxStorageInterval {
 		storageLimit := min(time.Duration(leadingNodeCount)*thresholds.IntervalPerLeadingNode, thresholds.MaxStorageInterval)
 		limit, storageFactor = min(max(limit, storageLimit/2), thresholds.MaxInterval), 2
 	}
-	return time.Duration(computeLimitShare(thresholds, measured, roundTrip) * float64(limit)), storageFactor
+	return time.Duration(share * float64(limit)), storageFactor
 }
 
 // tickController sets the tick interval of a client's node.
@@ -140,9 +134,6 @@ func (t *tickController) recordAllocation(operationCount int64, roundTrip time.D
 		factor = 1
 	}
 	weight := min(float64(now-t.updateTime)/float64(smoothingTime), 1)
-	if target > t.interval && computeLimitShare(&t.loop.Tuning.Tick, measured, t.lastRoundTrip) == 1 {
-		weight = 1 // Without batching, such a load collects a backlog for as long as the average takes to rise.
-	}
 	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
 	t.loop.SetTickInterval(time.Duration(factor) * t.interval.Round(tickResolution))
 }
