@@ -69,4 +69,4 @@ A retry now searches nothing if the cache has a live version of its key from bef
 A restarted node loaded its cache with seven eighths of the shared CPUs. Since ef3d9bd2 it takes a quarter of those while its leaders are warm, which this scenario has not measured.
 
 At the full reference load, one run of f43012fd had a longest write of 299 ms for the pause and 215 for the kill. **Most of its seconds missed the SLO**, also before the faults, for an unknown
-reason. After the kill, the return raised the write p99 of one second to 340 ms.
+reason. At half the rates on 8 CPUs, two short alternating pairs showed no difference to an earlier build. After the kill, the return raised the write p99 of one second to 340 ms.
