@@ -1,0 +1,58 @@
+# The retry storm at four times the reference load
+
+## Problem
+
+The first run at 600,000 reads/s and 100,000 writes/s (d70ea10b; 21 gateways, 24 storage nodes, 48 shards, 50M objects) collapsed.
+Read p99 was 20 s, and 1M requests failed. Each gateway sent 62,000 messages a second instead of about 9,000. Hosts withheld up to 60% of some storage machines.
+
+No metric counts messages by kind, so this chain comes from the profiles and the code. A third of the CPU of two storage nodes was in `readMisses`. On two gateways,
+about 60% of `operation.dispatch` came from backoff timers, and about half of `handleReply` was `retryLater`.
+
+1. A node queued up to 32,768 cache misses, which is seconds of work. A gateway gives up a replica read after 0.1 to 1 s, so the node read keys that nobody awaited.
+2. Every late or refused read became a single `ReadRequest` to the leader, which joined the same queue. It also left the window of its shard, which admitted the next read.
+3. A leader with a full queue answers `StatusBusy`. Each operation repeated that after 1 to 100 ms, and at every change of the catalog.
+   The window of [scale-overload.md](scale-overload.md) allows 10,000 retries a second for each gateway and shard, which is 210,000 for one shard with 21 gateways.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer backoff | It slows every recovery. Not run. |
+| A retry budget for each shard: two retries for each success, and 200 a second (kept) | A shard that refuses everything gets 200 requests a second from a gateway instead of 10,240. A backlog of 10,240 reads ends within 150 ms of the recovery. It covers point reads and writes. |
+| A miss that has waited 50 ms gets `ReplicaReadBusy`. The gateway avoids that replica for 100 ms, returns the read to its window, and narrows the window (kept) | The read stays in batches, can go to any replica, and takes no slot from the writes. Measured only with the budget. |
+| Also return a late read to the window while its shard answers others (e9a291b2, removed) | 12,285 messages for 48,962 answers in the test below. But a miss that takes longer than the batch and does not fill the cache never ended, which the review found. |
+
+## Simulated time
+
+`TestOverloadOfAllReplicasRepeatsFewReads` offers 20,000 reads/s for 5 s through 12 gateways, to three nodes that can read 7,680 misses a second together.
+
+| Build | Messages from gateways | Requested keys | Answers |
+|---|---|---|---|
+| Before | 1,071,118 | 1,207,233 | 75,034 |
+| Kept | 20,071 | 161,604 | 53,176 |
+
+The old build answered more. Messages cost no time in the simulation, and each repetition is probably another chance of a cache hit.
+My first test had one gateway and showed no storm, because one gateway's windows cannot fill the queue.
+With only one slow node, the old build already moved reads to the others: it requested 50,987 keys for 40,000 reads, and the kept one 44,672.
+
+## Real processes
+
+Four gateways and three storage nodes on eight cores, with 400,000 objects and `--cache-size 16MiB`, for 14 s. For 7 s, the leader of the pods was
+stopped for 30 ms of every 50. The counters cover the first 10 s. No run had a violation. "Not sent" are requests above the generator's limit of open requests, and there were no other errors.
+
+| Share of the reference rates | Build | Gateway messages | Reads from the leader | Read p99, ms | Write p99, ms | Not sent |
+|---|---|---|---|---|---|---|
+| 0.5 | Before | 196,000 | 3,795 | 696 | 279 | 0 |
+| 0.5 | e9a291b2 | 189,000, 198,000 | 36, 128 | 254, 537 | 255, 646 | 0 |
+| 0.8 | Before | 261,000, 302,000 | 36,463, 57,805 | 13,200, 13,300 | 1,074, 860 | 413,000, 359,000 |
+| 0.8 | e9a291b2 | 207,000 | 102 | 13,800 | 680 | 372,000 |
+
+At 0.8 the cores are saturated, and the change adds no capacity. Four gateways are too few for the storm, so these runs show only that the change costs no throughput.
+An earlier pair at 0.5 on six cores was worse: 459,000 requests were not sent, against 211,000. Its new build ran on data that two earlier runs had changed, and I did not repeat it.
+
+## Not done
+
+- Lists, feeds and `CallLeader` keep their own backoff.
+- The 160 leadership transfers in a minute were not examined. Each one resends the open operations of its shard once, outside the budget.
+- A late read still waits for the leader alone.
+- Hedges were 5 to 18% of the reads, and have no budget.
