@@ -42,12 +42,17 @@ stopped for 30 ms of every 50. The counters cover the first 10 s. No run had a v
 
 | Share of the reference rates | Build | Gateway messages | Reads from the leader | Read p99, ms | Write p99, ms | Not sent |
 |---|---|---|---|---|---|---|
-| 0.5 | Before | 196,000 | 3,795 | 696 | 279 | 0 |
+| 0.5 | Before | 196,000, 191,000 | 3,795, 2 | 696, 69 | 279, 105 | 0 |
 | 0.5 | e9a291b2 | 189,000, 198,000 | 36, 128 | 254, 537 | 255, 646 | 0 |
-| 0.8 | Before | 261,000, 302,000 | 36,463, 57,805 | 13,200, 13,300 | 1,074, 860 | 413,000, 359,000 |
+| 0.5 | Kept | 190,000 | 8 | 61 | 264 | 0 |
+| 0.8 | Before, two earlier runs | 261,000, 302,000 | 36,463, 57,805 | 13,200, 13,300 | 1,074, 860 | 413,000, 359,000 |
 | 0.8 | e9a291b2 | 207,000 | 102 | 13,800 | 680 | 372,000 |
+| 0.8 | Before, alternating with the next row | 287,000, 250,000, 286,000 | 20,790, 23,573, 29,482 | 7,700, 13,500, 10,000 | 889, 629, 1,158 | 62,000, 352,000, 239,000 |
+| 0.8 | Kept | 229,000, 231,000, 232,000 | 577, 635, 1,286 | 13,400, 12,800, 12,300 | 1,082, 1,099, 1,971 | 333,000, 333,000, 298,000 |
 
-At 0.8 the cores are saturated, and the change adds no capacity. Four gateways are too few for the storm, so these runs show only that the change costs no throughput.
+Four gateways are too few for the storm, so these runs do not confirm the fix. At 0.8 the cores are saturated. The kept build sent 8 to 20% fewer messages, but completed
+0.86, 1.01 and 0.97 times as many reads, and its write p99 was higher in all three pairs. The old build's own runs differ by more than that loss of throughput.
+A possible cause is that a window of 256 reads now bounds a slow shard, whose reads used to overflow to the leader.
 An earlier pair at 0.5 on six cores was worse: 459,000 requests were not sent, against 211,000. Its new build ran on data that two earlier runs had changed, and I did not repeat it.
 
 ## Not done
