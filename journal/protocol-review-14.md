@@ -1,6 +1,6 @@
 # Review of the offer quorum, read-ahead, borrowed workers and the backup format
 
-A model that wrote none of the code read the changes from 57b8de12 to ebb4abf2. It found no wrong answer, lost write or data race, and one fault of liveness.
+A model that wrote none of the code read the changes from 57b8de12 to 64658923. It found no wrong answer, lost write or data race, and two faults of liveness.
 
 ## Findings
 
@@ -9,8 +9,10 @@ A model that wrote none of the code read the changes from 57b8de12 to ebb4abf2. 
 | 1 | With an even member count, half of the members sufficed for a choice (4a3ca878), which let the next allocation start. While exactly half were reachable, each tick added an allocation that could not complete, with its own resend timer. | 100 calls left 100 active allocations instead of one. | ae21a0a3, with `TestCallsShareOneAllocationWithoutAMajority` |
 | 2 | `TestRolledBackDiskIsSetAsideAfterALostMajority/1` failed. The product and the test's premise were both right. Simulated nodes have log segments of 8 KiB, but the recovery opened their logs with the default size. It took a recycled segment for a new file, and its former contents for a damaged record. | Both suspect replicas had a tail of old bytes, and `mayBeRecycled` was false. Real nodes and `kshard recover` use one size. | d45cd292 passes the size. The test is unchanged. |
 | 3 | No test checked the bounds of keys and shards under faults without the whole simulation, and the test of claims had neither 2 nor 6 members. | | f43012fd |
+| 4 | A late point read returned to its window without limit while the shard answered cache hits (e9a291b2), and each new batch discarded the previous reply. A slow miss that did not fill the cache therefore never ended. | With a disk delay of 300 ms, the read failed after 20 s. Through the leader it took 405 ms. | b872ad9f, with `TestSlowCacheMissIsAnsweredBesideCacheHits` |
 
 The first guess for finding 2 was a write that the power loss had torn. The simulation keeps all or none of the unsynced data there.
+Two earlier tests for finding 4 passed: the cache also proves that a key is absent, and with few hits the slow replies raise the hedge delay until one arrives in time.
 
 `TestFaultsKeepBoundsAtOrAboveTheBasesOfEarlierWrites` passed 6,000 seeds with 2 to 6 members, and the tests of claims and of order passed 2,000 and 1,000. Each of five failpoints, among them
 `offer-quorum-misses-majority`, fails 10 to 33 of its 40 seeds. Two of its first 3,000 seeds had failed because the test's catalog cleared `HasBounds` in a new epoch, which the real one never does.
@@ -28,9 +30,10 @@ The first guess for finding 2 was a write that the power loss had torn. The simu
 | Deleted compatibility code | 96c31482, e7225174 | v0.5.0 sends no message below format version 3, declares every allocation, reports a positive quorum latency, and reads no field of a health query. |
 | Pings, ranks and the split of `raftgroup` | 14e7ca8d, a6cbb87b, 31e406f0, 9246b879, cad05b0b | The first three affect only timing. The rewritten loops and the vote guard have equivalent conditions. |
 | Cold followers, and the erasure of one replica | ef3d9bd2, ebb4abf2 | A follower only refuses more requests, and its leader still serves them. A repeated erasure starts from the beginning of that database. |
+| The bounds of an overload | e9a291b2 | A gateway of v0.5.0 passes a read with `ReplicaReadBusy` to the leader. A repeated read gets new bounds and keeps its deadline, as does a retry that waits for the budget. |
 
 These runs passed: the race detector on `grpcserver`, `frontend`, `transport`, `engine`, `archive` and `backup`; the rolling upgrade under load and the mixed cluster; 100 seeds from 1400000 with "index changes",
-100 from 1410000 with "sequencer churn", and 400 each from 1420000 and 1430000 with all faults.
+100 from 1410000 with "sequencer churn", and with all faults 400 each from 1420000 and 1430000, 900 from 1440000 and 600 from 1450000, each on the newest commit.
 
 ## Changed tests
 
