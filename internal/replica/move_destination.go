@@ -19,6 +19,8 @@ const (
 	// With distant followers, the bytes of slowCommitBytesPerSecond during a commit may be pending, up to
 	// maxDistantPendingBytes. The count of a scan grows with them.
 	slowCommitBytesPerSecond, maxDistantPendingBytes = 2 * minBytesPerSecond, 8 << 20
+	// So may the bytes that the throttle allows in maxPendingDuration. A fast scan thus replicates some chunks while it applies another.
+	maxPendingDuration = 20 * time.Millisecond
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
 	tailInterval = 2 * time.Millisecond
 	idleInterval = 10 * time.Millisecond
@@ -56,13 +58,16 @@ type importWindow struct {
 	pendingCount int
 	pendingBytes int64
 	// minLatency is that of the fastest import, so it excludes the wait behind others. It is zero before the first.
-	minLatency  time.Duration
+	minLatency time.Duration
+	// scanRate is the throttle's, in bytes per second, and zero after the scan.
+	scanRate    float64
 	hasFailed   bool
 	completions eventloop.Signal
 }
 
 func (w *importWindow) getByteLimit() int64 {
-	return min(max(maxPendingBytes, int64(slowCommitBytesPerSecond*w.minLatency.Seconds())), maxDistantPendingBytes)
+	byteCount := max(slowCommitBytesPerSecond*w.minLatency.Seconds(), w.scanRate*maxPendingDuration.Seconds())
+	return min(max(maxPendingBytes, int64(byteCount)), maxDistantPendingBytes)
 }
 
 // waitForCount waits until at most count chunks and less than getByteLimit are pending, and
@@ -110,9 +115,10 @@ func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline
 		}
 		if reply.Progress.Through == 0 {
 			exports.throttle.recordLatencies(d.loop.GetTime(), reply.CommitLatency, d.probeCommitLatency())
+			window.scanRate = exports.throttle.rate
 			maxPendingCount = int(maxPendingScanCount * window.getByteLimit() / maxPendingBytes)
 		} else {
-			maxPendingCount = maxPendingTailCount
+			window.scanRate, maxPendingCount = 0, maxPendingTailCount
 		}
 		isLast, startTime := reply.IsLast, result.startTime
 		recordProgress := func() {

@@ -19,7 +19,11 @@ type Batch struct {
 }
 
 // NewBatch returns an empty batch, which the caller must close.
-func (d *DB) NewBatch() *Batch { return &Batch{db: d, changes: d.stored.NewBatch()} }
+func (d *DB) NewBatch() *Batch {
+	// A chunk of a move or a restore exceeds Pebble's default of 1 MiB, and would grow a new buffer each time.
+	const maxReusedBytes = 2 << 20
+	return &Batch{db: d, changes: d.stored.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBytes))}
+}
 
 // Set commits one change.
 func (d *DB) Set(key, value []byte) error {
