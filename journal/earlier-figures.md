@@ -750,7 +750,7 @@ With objects of 3 KB on [separate machines](#failures-and-maintenance), no run h
 
 #### A restart of all nodes
 
-`scripts/measure-cold-start.sh warm|cold RATE bin/kshard DATA_DIRECTORY` offers the reference mix, of which a seventh is writes. When warm, 4691bd1 held 210,000 operations/s for 20 s,
+The former `scripts/measure-cold-start.sh warm|cold RATE bin/kshard DATA_DIRECTORY` offers the reference mix, of which a seventh is writes. When warm, 4691bd1 held 210,000 operations/s for 20 s,
 and refused reads at 250,000. With `cold`, all nodes start 2 s before 40 s of load, and none of their files is in the page cache.
 The generator drops the requests that arrive while 200,000 are open.
 

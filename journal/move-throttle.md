@@ -123,3 +123,48 @@ The larger window raised the latency of writes and gained nothing under load, so
 **150 MB/s was not reached, and nothing was measured at full size.** The gain of the seek under load is within the noise.
 
 Leads: the apply step sorts the write buffer's index (13% of it) and decompresses each pod for its index (15%). Other threads could do both. Ingesting sorted files would avoid most compactions.
+
+## At the reference rates
+
+### The window
+
+With 1 MiB pending, a full chunk was replicated only after the preceding one had been applied. The window is now 20 ms of the throttle's rate. 400,000 events moved between disjoint nodes on
+16 otherwise idle cores, under their own 7,500 writes/s, whose answers were not checked. The builds ran alternately, and the rates include the ramp of 2 s.
+
+| Build | MB/s |
+|---|---|
+| 1 MiB pending | 83, 74, 73 |
+| 20 ms pending, and batches of up to 2 MiB are reused (kept) | 105, 106, 107 |
+| The same at a fixed 140 MiB/s, one run | 139 |
+
+The reuse removed 0.25 µs per version from a profile. A radix sort of the write buffer's records saved 0.1 to 0.35 µs for 50 more lines, and was not kept.
+
+### Roofline
+
+A version of 1.3 KB costs each destination replica about 13 µs: 6 to apply, 3 to flush, 1 for the log, and the rest for messages and page faults. Each source replica spends 2.
+150 MB/s is 117,000 versions a second, so it takes over 5 cores, and 70% of the apply thread. The reference load takes 11 of 16 cores, and its p99 leaves the SLO from about 12.5.
+Moving work off the apply thread therefore gains nothing here. Ingesting sorted files might save 4 of the 13 µs, which is not enough either. Neither was built.
+
+### Results
+
+`scripts/measure_load.py move` on an otherwise idle 32-core VM, with the larger window. Each row is one run without a failure or a violation. Before the move, p99 was about 13 and 22 ms.
+Except in the row marked, the load ended before the move, so the rate includes seconds without it, and p99 covers only the first 9 to 12 s.
+
+| Variant | Events, MB/s | Read p99 | Write p99 |
+|---|---|---|---|
+| Starting at 32 MiB/s | 53, 40 | 68, 42 | 130, 71 |
+| The same, exports and imports under `SCHED_IDLE` | 40 | 44 | 65 |
+| The same without that, tolerating 15 ms | 43 | 48 | 70 |
+| A fixed 140 MiB/s under `SCHED_IDLE` | 41 | 67 | 91 |
+| A fixed 140 MiB/s, with the data in memory | 66 | 47 | 73 |
+| Starting at 16 MiB/s after a measurement of the baseline; under load throughout | 34 | 59 | 110 |
+| The same, tolerating 15 ms | 39 | 33 | 61 |
+| A fixed 4 MiB/s during the load | Not meaningful | 29 | 43 |
+
+**No variant held the SLO, not even the minimum rate,** to which the copy of new writes adds 10 MB/s. None was kept, so the throttle still starts at 16 MiB/s and tolerates 25 ms; that exact
+combination did not run here. Leases moved only after the load, at 109 to 182 MB/s.
+
+The limit of 192 MiB/s stays: no run came near it or near the former 64, so a lower limit would not have bound. Tolerating 15 ms helped in one of two runs, and would slow moves on separate
+machines, whose commits take 10 to 20 ms.
+
+Lead: a fixed 140 MiB/s copied no faster than the throttle. The throttle records its own limit as its usage, so it may rise far above the achieved rate, and then need several intervals before a backoff has any effect.

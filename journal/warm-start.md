@@ -74,3 +74,33 @@ Leads, none of them built:
 - Let each replica of a shard begin at its own third of the keys, and let gateways route by that while all are cold. That divides the wait by 3 whoever leads, but the reply must name the loaded span.
 - A store knows a key to be absent only when its whole load has ended. It could know that for each loaded block.
 - A queued miss waits for one of three jobs even after the load has reached its key.
+
+
+## Followers wait for their leader
+
+`scripts/measure_load.py cold-start` on an otherwise idle 32-core VM: 4M objects of 3 KB, the reference rates, and six storage nodes that share 16 cores and one disk.
+Times count from the start of the nodes, and the load begins at 2 s. Every failure was a request that the generator dropped beyond 200,000 in flight. No run had a violation.
+
+**Roofline.** The nodes read 18.5 GB, of which 3.3 are Raft logs, and the disk gave 3.7 GB/s. That is 5 s before any backlog drains. A row costs 2.5 µs, or 30 core-seconds in all,
+and the load leaves 5 cores. The disk serves 52,000 small reads a second, so it cannot answer the misses either. No tuning reaches 5 s while all replicas load at once.
+
+Leaders and logs are 8.5 GB. A cold leader therefore notifies its followers, which suspend their loads and refuse scans. Afterwards they load with one job, and refuse reads that miss.
+
+| Build | Failed requests | Last failure, s | Write p99 from 5 s on, ms | Within the SLO after, s |
+|---|---|---|---|---|
+| All replicas at once | 533,000 | 8 | 2,400 | 10 |
+| Followers wait, then one job | 140,000 | 6 | 500 | 13 |
+| The same with four jobs under `SCHED_IDLE` (not kept) | 42,000 | 5 | 290 | Over 15 |
+| They also refuse scans while they wait (kept) | 162,000; 9,000 | 9; 5 | 2,700; 530 | Over 15; 11 |
+| That build without the notice, alternately | 288,000; 396,000 | 7; 8 | 1,800; 2,400 | 10; over 15 |
+
+The host withheld 228 CPU-seconds during the fill and the first pair of the last two rows, and 107 during the second pair and a move.
+
+**Fewer requests fail, but the SLO returns no sooner, and the target of 5 s is missed.** Read p99 from 5 s on was 4 s or more in every run, because the backlog drains while followers load.
+
+- The first guess was warm leaders at 2.6 s. They took over 4, probably because the followers' scans and applies still read huge pages. Hence the refusal of scans, whose own gain is within the noise.
+- A cold follower is not free: its lookups and feeds miss. With idle threads the loads took 14 s, and 15 cores were busy throughout.
+- The gain needs a shared disk, or nodes that lead only a part of their bytes. On separate machines with two large shards, expect none. That was not measured.
+- A follower of a warm leader now uses a quarter of the jobs, because one returning node broke the SLO for 3 to 4 s. Neither that gain nor the longer rolling restart was measured.
+- Each replica's own third of the keys was not built: the leader would still miss on two thirds of the writes, and each miss reads a huge page.
+- Not built: reading only the metadata of sealed log segments, which would save up to 0.8 s.

@@ -215,6 +215,7 @@ def print_moves(report: Report, data_directory: Path) -> None:
         end, megabytes = datetime.fromisoformat(end_time).timestamp() - load_time, int(byte_count) / 1e6
         if end > 0:
             window = format_window(report, range(int(end - duration), int(end) + 1))
+            window += "; it outlasted the load" if end > report["measured_seconds"] else ""
             print(
                 f"  move    {prefix} {megabytes:.0f} MB in seconds {end - duration:.1f} to {end:.1f}, "
                 f"{megabytes / duration:.0f} MB/s; {window}"
