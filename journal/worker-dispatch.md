@@ -86,8 +86,8 @@ A sequential client makes no ticks. On 2 CPUs, three alternating runs had 2,158,
 ## TLS
 
 `crypto/tls` took 14% of a gateway, and the cipher only 7%. Much of the rest was cache misses on each connection's keys, configuration and input buffer. Those are private, so
-`cpucache.FindRegion` finds them by field name, only to prefetch them. TLS and prefetches took 14.5 and 15.0% of the profile without that, and 12.6 to 13.3% with it, in another run.
-The gateway's total cannot resolve that gain. Skipping the `Read` that finds no further record saved about 0.7% more, but needs a second parser of records to be exact.
+99eb07b8 found them by field name, only to prefetch them. TLS and prefetches took 14.5 and 15.0% of the profile without that, and 12.6 to 13.3% with it, in another run.
+The gateway's total cannot resolve that gain, and it depends on private fields, so it was reverted. Skipping the `Read` that finds no further record saved about 0.7% more, but needs a second parser of records to be exact.
 
 ## Built and not kept
 

@@ -2,12 +2,8 @@ package grpcserver
 
 import "github.com/rovana-cloud/kshard/internal/base/cpucache"
 
-const (
-	// prefetchDistance is the number of commands between the prefetches of two levels of pointers.
-	prefetchDistance = 3
-	// maxPrefetchedInputSize covers the TLS record of a point read.
-	maxPrefetchedInputSize = 256
-)
+// prefetchDistance is the number of commands between the prefetches of two levels of pointers.
+const prefetchDistance = 3
 
 // PrefetchingMessage is a Message that refers to memory which another processor has written.
 type PrefetchingMessage interface {
@@ -33,28 +29,7 @@ func (c *connection) prefetchForInput() {
 	cpucache.PrefetchSlice(c.headerTable.fields)
 	cpucache.PrefetchObject(c.client)
 	if c.session != nil {
-		cpucache.PrefetchSlice(c.session.inputBuffer)
-		c.session.prefetchRegions(c.session.inputRegions[:])
-	}
-}
-
-// prefetchForOutput precedes the flush of the previous connection.
-func (c *connection) prefetchForOutput() {
-	if c.session != nil {
-		c.session.prefetchRegions(c.session.outputRegions[:])
-	}
-}
-
-func (s *tlsSession) findRegions() {
-	find := func(fieldNames ...string) cpucache.Region { return cpucache.FindRegion(s.connection, fieldNames...) }
-	s.inputRegions = [...]cpucache.Region{find("in", "cipher"), find("in", "cipher", "aead")}
-	s.outputRegions = [...]cpucache.Region{find("out", "cipher"), find("out", "cipher", "aead"), find("config")}
-}
-
-func (s *tlsSession) prefetchRegions(regions []cpucache.Region) {
-	cpucache.PrefetchObject(s.connection)
-	for _, region := range regions {
-		region.Prefetch()
+		cpucache.PrefetchObject(c.session.connection)
 	}
 }
 

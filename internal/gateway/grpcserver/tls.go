@@ -10,8 +10,6 @@ import (
 	"os"
 
 	"golang.org/x/net/http2"
-
-	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 )
 
 // adaptTLSConfig returns a copy of config that negotiates HTTP/2.
@@ -39,11 +37,6 @@ type tlsSession struct {
 	certificate   *x509.Certificate
 	isDetached    bool
 	input, output []byte
-	// The remaining fields serve only to prefetch the private memory of connection.
-	// inputBuffer is the start of the last destination of Read.
-	inputBuffer   []byte
-	inputRegions  [2]cpucache.Region
-	outputRegions [3]cpucache.Region
 }
 
 func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (*tlsSession, error) {
@@ -55,7 +48,6 @@ func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (
 	if chains := session.connection.ConnectionState().VerifiedChains; len(chains) > 0 {
 		session.certificate = chains[0][0]
 	}
-	session.findRegions()
 	return session, nil
 }
 
@@ -69,7 +61,7 @@ func (s *tlsSession) Read(buffer []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	length := copy(buffer, s.input)
-	s.input, s.inputBuffer = s.input[length:], buffer[:min(length, maxPrefetchedInputSize)]
+	s.input = s.input[length:]
 	return length, nil
 }
 

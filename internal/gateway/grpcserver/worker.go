@@ -240,10 +240,7 @@ func (w *worker) runCommands() (commandCount int) {
 func (w *worker) flushConnections(writeLimit int) (remainingLimit int) {
 	connections := w.dirtyConnections
 	w.dirtyConnections = w.spareConnections
-	for index, c := range connections {
-		if index+1 < len(connections) {
-			connections[index+1].prefetchForOutput()
-		}
+	for _, c := range connections {
 		if c.isDirty = false; writeLimit <= 0 {
 			c.markDirty()
 			continue
