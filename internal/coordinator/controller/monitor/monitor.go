@@ -20,7 +20,18 @@ const (
 	// A shard that failed a move takes part in no other for a delay that doubles between these.
 	minFailureBackoff = time.Second
 	maxFailureBackoff = 30 * time.Second
+	// The requests to all shards leave in at most probeSlotCount slots, which are probeSlotInterval apart. One burst would
+	// delay the sequencer, which shares the loop; see journal/jitter.md.
+	shardsPerProbeSlot = 16
+	probeSlotCount     = 24
+	probeSlotInterval  = 8 * time.Millisecond
 )
+
+func waitForProbeSlot(task *eventloop.Task, shard domain.ShardID) {
+	if slot := shard / shardsPerProbeSlot % probeSlotCount; slot > 0 {
+		task.Sleep(time.Duration(slot) * probeSlotInterval)
+	}
+}
 
 // groupMonitor probes the Raft groups. It owns the last observation of each, and their load profile.
 type groupMonitor struct {
@@ -88,6 +99,7 @@ func (o *shardObservation) IsBackingOff(now time.Duration) bool {
 // ProbeGroups asks each group's leader for the state of its replicas.
 func (m *groupMonitor) ProbeGroups(task *eventloop.Task, shards []cluster.Shard) {
 	eventloop.RunInParallel(task, shards, 8*ProbeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
+		waitForProbeSlot(task, shard.ID)
 		startTime := m.Loop.GetTime()
 		reply, ok := m.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, ProbeTimeout).(*wire.GroupReply)
 		observation := m.ObserveShard(shard.ID)

@@ -50,7 +50,10 @@ func estimateUtilization(latency time.Duration, base *time.Duration) float64 {
 }
 
 func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
-	eventloop.RunInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
+	eventloop.RunInParallel(task, shards, usageTimeout+probeSlotCount*probeSlotInterval, func(task *eventloop.Task, shard cluster.Shard) {
+		waitForProbeSlot(task, shard.ID)
+		m.refreshUsage(task, shard.ID)
+	})
 	var usages []wire.UsageReply
 	for _, shard := range shards {
 		observation, factor := m.ObserveShard(shard.ID), m.Loop.Tuning.Balancer.TrafficFactor
