@@ -69,5 +69,15 @@ The guess that the second round trip causes [that miss](coordinator-loop.md) was
 | After | 23, 56 | 23, 58 | 22, 59 | 14, 29 |
 
 The charged runs follow the speed of the host, so they show no gain. The miss is the coordinators' own time. Their longest batches take 7 to 14 ms, and each write passes the slowest loop
-for its allocation and again for its witnesses. At 13,000 operations/s, write p99 was still 53. That profile had no single cause: the probes of shards,
-the balancer's input, the placement of leaders and the search for relays each take 2 to 5% of the coordinators' time, in bursts.
+for its allocation and again for its witnesses. At 13,000 operations/s, write p99 was still 53.
+
+A list of the long batches showed the main one. Every shard has a replica in the lost zone, so the placement of leaders probed all 305 at once, every 250 ms. That and the replies
+occupied the loop for about 30 ms. The probes now leave in slots of 16 shards, 8 ms apart. Two pairs of runs, with three windows of 1 s each:
+
+| | Read p99 | Write p99 | Write p50 | Busiest loop |
+|---|---|---|---|---|
+| One burst | 30, 30, 29; 33, 46, 30 | 64, 69, 68; 68, 118, 64 | 28 to 33 | 55 to 60% |
+| Slots | 19, 25, 21; 18, 23, 20 | 49, 64, 51; 46, 55, 50 | 27 to 37 | 54 to 68% |
+
+Two more runs of the first build, on a faster host, had write p99s of 54 to 80. The higher median and load in the later windows are unexplained. `kshard status` and each probe of a shard
+with a high ID take up to 184 ms longer. Batches of 8 ms remain; moving the controller off the sequencer's loop would remove them.
