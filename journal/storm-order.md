@@ -49,13 +49,17 @@ All runs at half size, in their order. *Before* is the servers' cores and read p
 | 53fab0de | Pages | 4.8; 26 | 39 | 41 | 79 |
 | The same, with a fixed window of 1 MiB | Streams | 4.4; 22 | 35 | 28 | 44 |
 | The same, with that window half of the time | Pages | 4.6; 19 | 46 | 45 | 74 |
-| The same | Pages | 5.1 | **Unfinished after 50** | | |
+| 53fab0de | Pages | 5.1 | **Unfinished after 50** | | |
 | 68ab3d44, with the pacer at its minimum | Pages | 4.8 | **Unfinished after 55** | | |
 | 6db8d60b | Pages | 4.8; 18 | 47 | 59 | 88 |
 | 6db8d60b | Streams | 4.3; 14 | 33 | 38 | 57 |
 
 **No run met the SLO.** A listed object still costs about 6.5 µs: 2.4 to scan and verify it, 1.6 to bring it to the gateway, 1.4 to decompress it and 1 to send it. The servers' CPUs were never more than
 89% busy, so a storm has about two spare cores at half size, and point requests wait for a CPU from about 80%. Both targets together need a cheaper steady load.
+
+**The only run at full size is no measurement of the targets, and it went badly.** On 6db8d60b, the host withheld 6.3 of the 32 cores, and read p50 was 26 ms before the storm. The last watch was
+current after 202 s. 871,790 requests failed, with reads of up to 34 s in the last 40 s of the load; none was a violation. That was not diagnosed. The generator lagged by 294 ms at p99, and the bulk window stayed
+at 4 to 11 MB on average instead of its minimum, probably because its baseline rose too. The start of a storm of streams afterwards, with a quieter host, read 410,000 keys/s on 13.7 cores, which would take 50 s.
 
 ## A page of 5,000
 
