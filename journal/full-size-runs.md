@@ -66,13 +66,29 @@ The fill of 12M objects took 125 s, and the first base of the backup 83 s. No ru
 - The backup took 0.6 cores and lagged by 1 to 2 s. Its verification had not ended after 4 minutes, so **it is unverified**.
 - The machines' image takes 20 GB of the disk, and counts toward the 30% that must stay free. The data thus has 11 GB and not 16. The full run needs a file system of its own for the data.
 
+#### Again on dc8bea40
+
+This build has the [offer quorum](jitter.md), the [order of a storm](storm-order.md) and more chunks of a move in flight. The run had other machines, no backup and no power cut, and took 25 core-hours.
+The hosts withheld 16.7 cores, so the two runs are no controlled comparison. It had no violation.
+
+| | 57b8de12 | dc8bea40 |
+|---|---|---|
+| Read p50; write p50 | 20; 43 | 14; 38. Two gateways had 9; 31, and a read p99 of 15 to 23 outside the storm. |
+| Move of leases; of events, s | 30; 68 | 14; 41 |
+| First list of 4M pods, s | 47 | **147**, most of it during the storm. The median page took 117 ms. |
+| Last watch current after the storm, s | 327 | **328**. Three of the six gateways were done after 48 s. |
+| Failed requests | 0 | **1.6M** |
+
+All failures were on one gateway, whose host withheld 4 to 6 of its 8 cores. It shed its clients twice for 30 s, as designed, but its generator had no other endpoint.
+The list began only 50 s before the storm, but it had ended within that time before. It may have become slower; the pacers' reaction to jitter is the first suspect.
+
 ### 2. `short-headroom`, on d70ea10b
 
 The fill of 50M objects took 204 s. In 60 s at 600,000 reads/s, 100,000 writes/s and 30,000 watches, **the cluster collapsed**: reads 70/22,000, writes 190/8,300, watchers 1,200/74,000,
 and 1.0M failed requests. The check found no violation. kshard took 83 cores, and the hosts withheld 51.
 
 The storage machines were too small: 4 cores with 10 to 20% idle, and caches that did not hold all objects. But the overload also fed itself. The gateways sent 1.3M messages/s, where 200,000
-would do, and the slowest storage nodes answered up to 220,000 a second. The full run needs storage machines of 8 cores.
+would do, and the slowest storage nodes answered up to 220,000 a second. [Retries now have a budget](retry-storm.md). The full run needs storage machines of 8 cores.
 
 ### 3. `many-nodes`, on 57b8de12
 
@@ -91,7 +107,7 @@ Thirteen of 15 generators finished, and their own checks found no violation. The
 | Finding | Cause | State |
 |---|---|---|
 | Two minutes after the load, two gateways still named 146 live nodes as unreachable, and switched 15 routes a second to relays | A slow call made its peer silent until a ping was answered, and a gateway sent 40 pings a second. Each switch abandoned the calls to that peer. | Fixed. A late call gets one ping beyond the limit, while pings return promptly. My first fix lacked that condition, and sent 42% more probes over a congested link than its test allows. |
-| A type-wide watch stayed 200 s behind, and replayed 3,000 events/s, nine in a read | The abandoned calls, perhaps not alone | Not measured again |
+| A type-wide watch stayed 200 s behind, and replayed 3,000 events/s, nine in a read | The abandoned calls, or the pace of 8 MiB/s for replays | Not measured again |
 | Gateways on the slowest machines closed 160 connections a second | Their peers' acknowledgements took over 4 s | Open |
 | `kshard status` had 952 lines | It listed every rule | Fixed |
 

@@ -26,3 +26,6 @@ One grid for all timers would save about a quarter of the wake-ups; it was not b
 a coordinator loses every connection when its peer joins, and confirmed only 40 a second. It now confirms 300, which only a unit test has checked.
 The mean idle cost was 8.9 millicores, against a target of 8. The coordinators are 0.9 of that, mostly for each storage node's check of the sequencer.
 The restart by zone was cut off by the benchmark's time limit, in its second zone after about a minute.
+
+**The third run** (701f5d83, beside a small test cluster) formed in 13.3 s, had no problem after 13.9 s, and took 10.0 millicores. All zones restarted in 74.8 s under 7,000 operations/s, which saturated the machine:
+read p99 was 12 s, and 2,370 writes failed. The tool does not tell the restarted gateways from the others.

@@ -83,5 +83,7 @@ Seeds 100001 to 125000 ran in groups of 500, each on the newest commit, from 6c7
 | Seed and commit | Faults | Finding |
 |---|---|---|
 | 101380 (6c7e2be6), 110797 (38dc5dc4), 113172 (07abec08) | All machines lose power, and one of six coordinators stays down | The others wait for it or for an operator. In the replayed seed, the sixth had joined half a second earlier, and some disks still had it as a learner. |
-| 110502 (38dc5dc4), 116180 (7d0ad463), 119636 and 120497 (d70ea10b) | A node stays down, beside endless moves or delays of up to 1 s | The cluster serves 30 to 50 writes/s, fewer than the clients offer. Gateways send the newest first, so single writes fail after 20 s. Why its capacity is so low was not traced. |
+| 110502 (38dc5dc4), 116180 (7d0ad463), 119636 and 120497 (d70ea10b) | A node stays down, beside endless moves or delays of up to 1 s | The cluster serves 30 to 50 writes/s, fewer than the clients offer. Gateways send the newest first, so single writes fail after 20 s. Why its capacity is so low was not traced; all four drew a backlog of 16 bytes for large values. |
 | 100285 (6c7e2be6), 106780 (9a5ef605), 121835 (ae21a0a3) | Lasting faults on many links | The catalog has no leader for 10 s. Not traced. |
+
+Those seeds include rollbacks of a zone among their faults. Another 1,000 with `--fault "rollback of a zone"`, from 200001, all passed. Each takes about four times as long.
