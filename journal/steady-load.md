@@ -99,3 +99,19 @@ Starting the flushes of a shard's replicas at different times. Recycling the val
 
 **The last run stalled**, [probably behind its flushes](background-pacing.md#the-duty-cycle-does-not-protect-the-log). Its worst seconds were 3 to 6, with a p99 of up to 1,900 ms for reads and 4,000 for writes. Even its median second had 29 and 47.
 The generator lagged by at most 41 ms, and the host withheld little CPU. The disk's latency was not recorded, and the nodes' logs were not kept.
+
+## After the pacing of flushes
+
+The same test with the generator of 701f5d83, in the order of the rows. No run had a failed request or a violation.
+
+| Build | Cores | Gateways; storage nodes | Withheld by the host | Read p50 / p99 | Write | Watcher |
+|---|---|---|---|---|---|---|
+| b99bb6da | 9.8 | 7.0; 4.5 | 0.1 | 6.5 / 16.9 | 14.4 / **56.4** | 14.8 / **60.6** |
+| 701f5d83 | 11.0 | 6.2; 4.7 | 0.0 | 5.5 / 13.7 | 10.7 / 26.6 | 11.1 / 28.4 |
+| b99bb6da | 9.4 | 7.0; 4.3 | 0.0 | 6.1 / 14.5 | 12.6 / 24.0 | 13.0 / 25.3 |
+| 701f5d83 | 12.0 | 6.8; 5.3 | 1.1 | 8.5 / **30.9** | 16.9 / 48.8 | 17.6 / **51.4** |
+| b99bb6da | 10.4 | 7.1; 4.6 | 0.7 | 8.2 / **30.1** | 18.2 / **53.0** | 19.0 / **56.6** |
+| 701f5d83 | 11.9 | 6.7; 5.3 | 0.2 | 7.0 / **29.8** | 15.0 / **206** | 15.5 / **202** |
+
+The gateways' saving and the storage nodes' loss both show. The two measures of cores disagree for b99bb6da by 2, where they differed by under 1 before; that is unexplained.
+**The stalls are not gone.** The first and the last run had theirs in seconds 8 and 9, so both builds probably share a cause that follows the fill by a fixed time.
