@@ -73,3 +73,5 @@ On separate machines, two storms with the first version failed no request ([scal
 Without a link limit, at 10,000 reads/s and 2,000 writes/s, the median list of 300,000 pods took 1.76, 1.79 and 1.81 s before
 and 1.90, 1.80 and 1.80 s afterwards. The p99 of the namespace lists beside it rose from 20, 23 and 21 ms to 22, 40 and 42 ms,
 probably because they wait in order with its pages. That was before the review's fixes.
+
+[delay-limit.md](delay-limit.md) has the rule that replaced the mean latency.

@@ -1,7 +1,7 @@
 # The three full-size runs on separate machines
 
-State: each has had a [short first attempt](#first-attempts), and **all three missed the SLO**. None has run at its full length, and the sizes for that are computed.
-`scripts/cluster/prepare_run.py` has the layouts, and [its README](../scripts/cluster/README.md#the-full-size-runs) the steps.
+State: each has had a [short first attempt](#first-attempts) and a [full run](#the-full-runs). All carry their load without a wrong answer, and **all three miss the SLO**.
+The next section's fleets are the first estimates. `scripts/cluster/prepare_run.py` has the layouts, and [its README](../scripts/cluster/README.md#the-full-size-runs) the steps.
 
 ## The questions
 
@@ -126,3 +126,70 @@ The next attempt needs twice the machines at half the size, because the tunnel l
 The zone's loss failed three of the generators' writes, on the killed gateways, and one request of each API server.
 
 With equal ports on all its machines, SeaweedFS created every volume on the first one's disk, while its status listed them on all. With other ports, 12 volumes were on three disks.
+
+## Second attempts
+
+- `short-headroom` with storage machines of 8 cores (384 in all): does four times the load still collapse with the retry budget, and what saturates first? Afterwards, on the same machines: how soon does a fresh cluster spread by itself under those rates?
+- `short-hour` with coordinators of 4 cores: does the new limit on lists shorten the storm over a real network, and what does a lone list wait for?
+- `many-nodes` on 81 smaller machines: with fewer probes and a tick that follows the sequencer's queue, do 1,001 nodes carry the load, and survive the loss and return of a zone?
+- `headroom` for its ten minutes, on the 30 storage machines that its history needs, and then the spread again with the corrected balancer.
+- `short-hour` on the last build, for the second table of [time-breakdown.md](time-breakdown.md).
+
+All latencies below are p50/p99 in ms, over all generators. No run had a violation. [time-breakdown.md](time-breakdown.md) has the two runs of `short-hour` with its tables.
+
+| Run and build | Cores of kshard; withheld | Read | Write | Result |
+|---|---|---|---|---|
+| `short-headroom`, c4417632 | 72; 11 | 13/120 | 30/120 | No failed request. The median generator had 12/30 and 29/68. The watch of all leases, 190 MB/s on one TLS stream of a starved machine, fell 14 s behind. |
+| The same machines, a fresh cluster of 1M objects without a split | 60; 7 | 11/53 | 36/330 | No failed request, but **the balancer stayed at 4 shards**. It had [no measure of bytes](balancer-traffic.md). |
+| `short-hour` with coordinators of 4 cores, 1d0d87ad | 30; 3 | 10/27 | 19/78 | The latencies precede the list. The sequencer's wait in a read fell from 6.6 to 4.1 ms. List 57 s; storm 250 s, of which the last 70 without load. |
+
+## The full runs
+
+With the second attempts they took 670 core-hours. They overlapped in time, on separate machines of one pool, so each may have raised the CPU that the others' hosts withheld.
+
+### 1. `hour`, on 30923bdc
+
+Coordinators had 4 cores, so the fleet had 41 machines and 178 cores. **No request failed in the hour, not even in the power cut,** and the joint check of 776M records found no violation. Both API servers had no error.
+kshard took 27.6 cores: 9.8 in gateways, 15.5 in storage nodes and 2.2 in coordinators. The hosts withheld 6.0. Only 11 of 3,600 seconds met the SLO for reads, and 311 for writes.
+
+| Seconds | Event | Read | Write | Watcher |
+|---|---|---|---|---|
+| 0 to 180 | | 11/67 | 24/79 | 29/84 |
+| 180 to 231 | Leases move in 16 s, and events in 33 | 11/66 | 29/95 | 37/130 |
+| 231 to 2,160 | History reaches its retention, and is discarded from then on | 12/87 | 25/92 | 29/97 |
+| 2,160 to 2,268 | Three lists of 4M pods: 37, 37 and 33 s | 13/92 | 26/95 | 29/93 |
+| 2,400 to 2,507 | The storm, until every generator has 90% of its watches | 37/120 | 44/130 | behind |
+| 2,507 to 2,548 | Its tail. The generators ended after 147, 132, 57, 86, 64 and 105 s. | 14/91 | 27/99 | behind |
+| 2,548 to 3,600 | A storage machine loses its power for 20 s, near second 3,110. The longest write took 820 ms. | 12/110 | 28/120 | 33/180 |
+
+The lowest p99 of a minute was 30 for reads and 46 for writes. The fullest storage disk was 74% full.
+
+The backup took 0.6 cores and lagged by 1 to 3 s in the samples of each minute. It saved three bases, in 124, 372 and 364 s. **The object store's 110 GB were full after 55 minutes**, and the backup retried from then on; my estimate of 75 GB
+predated its larger files. The verification of its last state **ran out of temporary space** on a disk of 24 GB. The state at second 2,160, from the third base and its segments, was verified in 137 s.
+
+### 2. `headroom`, on 00beff1f
+
+57 machines with 432 cores, of which 30 for storage. The fill of 50M objects took 177 s. Over ten minutes, reads took 18/160 and writes 38/160. kshard took **69 cores, 2.5 times the hour's**, and the hosts withheld 18.
+No second met the SLO. The best generators had a p99 of 23 for reads and 72 for writes.
+
+**3.84M requests failed, all on one of the 21 gateways.** Its host withheld up to 4.3 of its 8 cores, so it shed its clients repeatedly, and its generator had no other endpoint. That had happened before,
+and I had not changed the layout. Its watches fell 160 s behind, and those of two other generators 5 and 13 s at p99. This build had the [quadratic pass](packet-budget.md#other-changes) over withheld acknowledgements.
+
+On the same machines, a fresh cluster of 1M objects went from 4 shards to 7 within 40 s of the load's start. Its moves ended after 53 s, but for one more after 90 s. **28,000 requests failed** in the first 45 s:
+one shard already queued writes for 0.5 s before the first move, and another's node lost 3.4 cores. Write p99 then fell from 16 s to 94 to 240 ms, but the slowest watch was still 38 s behind.
+
+### 3. `many-nodes`, on a60fa947
+
+81 machines with 390 cores: 19 or 20 storage nodes on each of 48, two or three gateways on each of 27, and six coordinators. The 1,001 nodes **formed in 8 s**, with TLS. Idle, a node took 16 millicores there.
+The fill took 83 s. Under load kshard took 120 cores, and the hosts withheld 22. The joint check ran. **Only 1,183 writes failed: those that were open on the killed gateways.**
+
+| Seconds | State | Read | Write | Watcher |
+|---|---|---|---|---|
+| 0 to 60 | Healthy | 32/120 | 82/240 | 150/530 |
+| 60 to 65 | A zone is killed | 70/270 | 200/890 | 450/1,600 |
+| 65 to 105 | It is down | 60/160 | 160/450 | 310/1,200 |
+| 105 to 110 | It returns | 77/870 | 290/1,300 | 600/2,200 |
+| 110 to 180 | Afterwards | 30/110 | 81/370 | 200/7,800 |
+
+The storage machines were 75% busy and had a queue for the CPU 71% of the time. Two thirds of that work were system calls and the forwarding of 356,000 socket writes a second, for 25,000 client writes.
+915 storage nodes share almost no packet or sync, so this load costs over four times as much on them as on 24.

@@ -168,3 +168,22 @@ The limit of 192 MiB/s stays: no run came near it or near the former 64, so a lo
 machines, whose commits take 10 to 20 ms.
 
 Lead: a fixed 140 MiB/s copied no faster than the throttle. The throttle records its own limit as its usage, so it may rise far above the achieved rate, and then need several intervals before a backoff has any effect.
+
+## What bounds a move
+
+No change came of these measurements. **150 MB/s within the SLO is still missed.**
+
+| Where | Measured |
+|---|---|
+| One machine at the reference load, one run, 3 cores withheld | The throttle stayed at 4 to 18 MB/s, and the copy at 15 to 25 with the new writes. Write p99 was 110 to 220 ms, after 50 before the move. The destination's apply step was busy for 26 to 50% of the time, which puts its limit near 50 MB/s. |
+| 12 storage machines of 4 cores, four moves at once | Each copied 17 to 32 MB/s, with a write p99 of 81. The machines went from 1.3 to 1.9 busy cores to 1.8 to 3.0. Commits went from 4 to 11 ms, but the wait for the sequencer and for a round also went from 8 to 16, on every node. |
+| `kshard-sim scale` with the [jitter of those machines](jitter.md), but no cost for a byte | 124 MB/s after 2 s, and still rising |
+| A profile of an idle move of events on 3 CPUs | First accesses to memory took 44%. The apply steps took 26% with theirs, the sources' reads 8%, and the flushes 12%. |
+
+So neither round trips nor the windows bound a move. One move is bound by the destination's apply step, which explains why a fixed 140 MiB/s copied no faster. Several are bound by cores, and by the
+coordinators: their disk writes rose during the moves, probably because followers that import are late and commits then need the witnesses.
+
+The lead above was wrong. In a model whose copy is limited to 50 MiB/s and starts to delay writes from 20, recording the achieved rate as the usage made writes late for 2.6 s instead of 1.1.
+With noise alone it lowered the rate from 42 to 40 MiB/s. It was not kept.
+
+Not built: the throttle sees neither the wait for the sequencer nor other moves, each of which raises the others' baseline.

@@ -78,7 +78,7 @@ One process for each core, with `GOMAXPROCS=1`, took 0.5 CPU-seconds a seed, whe
 
 ## 25,000 seeds during the work on speed
 
-Seeds 100001 to 125000 ran in groups of 500, each on the newest commit, from 6c7e2be6 to f43012fd. None had a wrong answer or a lost write. Ten failed a check of liveness, and none of them is fixed.
+Seeds 100001 to 125000 ran in groups of 500, each on the newest commit, from 6c7e2be6 to f43012fd. None had a wrong answer or a lost write. Ten failed a check of liveness; [their causes](#twenty-failures-of-liveness) were found later.
 
 | Seed and commit | Faults | Finding |
 |---|---|---|
@@ -87,3 +87,61 @@ Seeds 100001 to 125000 ran in groups of 500, each on the newest commit, from 6c7
 | 100285 (6c7e2be6), 106780 (9a5ef605), 121835 (ae21a0a3) | Lasting faults on many links | The catalog has no leader for 10 s. Not traced. |
 
 Those seeds include rollbacks of a zone among their faults. Another 1,000 with `--fault "rollback of a zone"`, from 200001, all passed. Each takes about four times as long.
+
+## Twenty failures of liveness
+
+On 495467d5, 10 of 3,691 seeds with `--fault "rollback of a zone"` failed. Together with the ten above they had five causes: two bugs of the product,
+and three expectations of the simulation that the design does not promise. Each seed passes on its own commit with these changes.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 202147 | `shard add` selected two founders whose registered disks had just been discarded. Their nodes answered the probe, and the shard never had a quorum. | Product: a founder must answer with its registered disk. `recover shard` selects its nodes in the same way. |
+| 113172 | Two of six witnesses answered a disk check while they replayed the catalog, from a view in which a finished replacement was still open. A check never asked a verified witness again, so it counted the removed one as absent forever. | Product: it asks again until the witness's list is final. |
+| 202744, 203109, 203834 | The catalog's log held the creation of a shard when the zone was rolled back, with two of its three founders. That is a lost majority, of a shard without keys. | Simulation: it removes such a shard as the operator would, only if the call preceded the rollback. The removal must finish. |
+| 101380, 110797, 100285, 106780, 121835 | A coordinator had joined the catalog up to 1.6 s earlier, but was no witness yet. Status says to stop none in that time. | Simulation: a core needs a majority of the actual witnesses, and only six witnesses must recover without an operator. |
+| 202605, 202776, 203416, 203436, 204443, 204597, 110502, 116180, 119636, 120497 | A backlog of 16 bytes lets a gateway have one put in flight for each shard. At about 30 ms for each, and more after a lost message, that is less than the clients offer. The gateway served the newest first, and the check's three puts expired while later puts of the same key succeeded. | Simulation: with a window or backlog below that of production, such a later put through the same gateway satisfies the check. The clients no longer pause for it. |
+
+Wrong guesses: all four shards without a quorum were first taken for the bug in `shard add`, and 113172 for a sixth coordinator that had just joined.
+The last change at first waited for all three puts. Seeds 311136 and 311410 then spent up to 60 s in each check, and had fewer than four faults after 3 minutes.
+
+| Option that was not built | Reason |
+|---|---|
+| The controller removes an empty shard whose founders are lost | It would also clear the operator's rules for that shard. Placement puts two founders in one zone only if there are too few zones, or on request. |
+| No rollback of two storage nodes while a call of `shard add` is open | It would drop the interleaving of those three seeds, and test no way out. |
+| Serve the oldest request whenever it is about to expire | After a long outage at 80% load, the old requests would take the turns of the new ones, which `TestNewOperationsOvertakeTheBacklogOfAnOutage` forbids. A gateway cannot tell that load from a closed loop in time. The known issue remains. |
+
+## The cost of a seed
+
+A seed with rollbacks of a zone simulates about 37 s in 330,000 events, and costs 2.5 to 3 CPU-seconds. Its profile is flat: allocation 20%, Pebble's seeks 11%,
+encoding 9%, flushes 5%, the scrub 5%, and the catalog's JSON 3%. The variants ran at the same time on a loaded machine, three times, for six seeds with unchanged traces.
+
+| Variant | CPU-seconds | Verdict |
+|---|---|---|
+| Before | 17.3, 19.3, 23.0 | |
+| A heap of events without allocations, one allocation for each encoding, and reused write buffers of table files | 17.0, 17.3, 18.9 | Kept. The three were not timed separately. |
+| Also `GOGC=1000` instead of 400 | 15.8, 16.5, 17.5 | Not kept: 1.2 GB for each process instead of 0.5 GB. |
+| Also profile-guided optimization | 15.3, 15.8, 18.6 | Within the noise. |
+
+Huge pages for the heap gained nothing in single runs. A larger block cache was not tried, because fewer reads would reach the damaged files of other faults.
+
+## 10,120 seeds with rollbacks of a zone
+
+None of these seeds had a wrong answer or a lost write. The target of 20,000 was missed for lack of CPU time: a loaded core ran 12 to 20 of them a minute.
+
+| Commit | With `--fault "rollback of a zone"` | Mixed | Failures |
+|---|---|---|---|
+| a8f95ec9 | 310000 to 311039 | | |
+| d9dd48e7 | 311040 to 311699 | 400000 to 400299, before its last rebase | 311136 and 311410, above |
+| 34183989 | 312000 to 315939 | | |
+| 48cdcd59 | | 401000 to 404019 | 402809 |
+| a60fa947 | 320000 to 320519 | 405000 to 405379 | |
+| 5f29a836 | 330000 to 330959, 340000 to 340779 | 410000 to 411059 | |
+| 261c917f | 350000 to 351779, 360000 to 360439 | 420000 to 420339 | |
+
+The 8,420 seeds from 34183989 on all passed, with about 22,000 rollbacks. In them, a client's put satisfied 683 checks of a key.
+
+In 402809, about 20 writes, mostly of one key, were queued when a core with a round trip of 460 ms began. With the drawn memory limits, a log entry returns one previous value,
+so they took a round each, and the check's write stalled for 19 s. With the limits of production they all ended by second 13 instead of 21.
+Under smaller limits, a slow core now starts only after the gateways' backlogs have drained.
+
+Wrong guesses: raising the leader's backlog, and then its share of memory too, let the seed pass, but the writes still took a round each.

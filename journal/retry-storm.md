@@ -55,6 +55,22 @@ Four gateways are too few for the storm, so these runs do not confirm the fix. A
 A possible cause is that a window of 256 reads now bounds a slow shard, whose reads used to overflow to the leader.
 An earlier pair at 0.5 on six cores was worse: 459,000 requests were not sent, against 211,000. Its new build ran on data that two earlier runs had changed, and I did not repeat it.
 
+## Goodput on real processes
+
+Six gateways and three storage nodes on four cores, with 100,000 objects, `--cache-size 16MiB` and 16,000 operations/s, for which a storage node took 0.41 cores.
+For 12 s, SIGSTOP and SIGCONT limited each storage node to a share of a core. Rates are per second, from 4 s after that began. These are single runs, and none had a failure or a violation.
+
+| Build | Cores of a node | Overload | Proportional capacity | Reads and writes | Watch events | Gateway messages | Backlog gone after |
+|---|---|---|---|---|---|---|---|
+| With the budget | 0.16 | 2.6 times | 6,200 | 3,600 and 1,550 | 400 | 10,700 | Not measured: the load ended first |
+| With the budget | 0.08 | 5.1 times | 3,100 | 1,510 and 870 | 300 | 12,200 | The same |
+| With the budget | 0.06 | 6.8 times | 2,300 | 1,300 and 880 | 230 | 12,900 | 6 s |
+| v0.5.0 | 0.06 | 6.8 times | 2,300 | 1,350 and 50 | 130 | 21,100 | 10 s, 4 s after the load's end |
+
+Goodput stays at 77% of capacity or more, and no lower than v0.5.0's. In an earlier pair, where a busy process competed for the nodes' core, it was lower: 1,600 reads and 950 writes
+against 4,000 and 1,600, with 58,000 failed requests against 582. The nodes' CPU time was not measured there, and it grows with a build's runnable threads.
+**Watchers fall behind under overload in both builds,** probably because lagging followers end their feeds. A write is sent 2.5 to 4 times.
+
 ## Not done
 
 - Lists, feeds and `CallLeader` keep their own backoff.

@@ -113,5 +113,58 @@ The same test with the generator of 701f5d83, in the order of the rows. No run h
 | b99bb6da | 10.4 | 7.1; 4.6 | 0.7 | 8.2 / **30.1** | 18.2 / **53.0** | 19.0 / **56.6** |
 | 701f5d83 | 11.9 | 6.7; 5.3 | 0.2 | 7.0 / **29.8** | 15.0 / **206** | 15.5 / **202** |
 
-The gateways' saving and the storage nodes' loss both show. The two measures of cores disagree for b99bb6da by 2, where they differed by under 1 before; that is unexplained.
-**The stalls are not gone.** The first and the last run had theirs in seconds 8 and 9, so both builds probably share a cause that follows the fill by a fixed time.
+The gateways' saving and the storage nodes' loss both show. The two measures of cores disagree for b99bb6da by 2, where they differed by under 1 before; [the first was wrong](#the-measure-of-cores).
+**The stalls are not gone.** The first and the last run had theirs in seconds 8 and 9, so both builds probably share [a cause that follows the fill by a fixed time](load-stalls.md).
+
+## The measure of cores
+
+**Every figure of "busy time" above is unreliable.** The kernel samples user and system time at 250 Hz, and kshard's tick is 4 ms, so all samples of a run fall on one phase of it.
+A program that worked for 36% of each 4 ms read as 0% in three phases and as 100% in the fourth. Its own counter and the CPU's idle time both gave 35 to 38%.
+By those, the last table has about 12.0 cores for b99bb6da and 12.6 for 701f5d83.
+
+`scripts/measure_load.py` now subtracts the idle and the stolen time from the elapsed time. On a quiet host that is 0.1 to 0.4 cores above the sum of the nodes' counters.
+When the host withheld 8.5 cores it was 1.9 below, probably because a waking CPU's wait counts as both. The script therefore reports the larger of the two.
+
+## Where the cores go
+
+`perf` at the reference load with 3M objects, on a quiet host, before [storage nodes skipped ticks](storage-cpu.md#every-second-tick). One run of 14 s.
+
+| Gateways | Cores | Storage nodes | Cores |
+|---|---|---|---|
+| Writes to client sockets | 2.26 | Apply, with commits and indexes | 0.94 |
+| Other sends, all receives, and epoll | 0.75 | Loops: reads, rounds, Raft, feeds and decoding | 1.06 |
+| Decompression, compression and checksums | 0.81 | Sends and receives | 0.40 |
+| Workers: frames, encoding and commands | 1.26 | Drains, flushes, compactions and merges | 0.53 |
+| Loops: decoding, replies and events | 1.21 | The log, with its marker | 0.40 |
+| Scheduler and waits | 0.51 | Scheduler and waits | 0.52 |
+| Collector and the rest | 0.22 | Scans, scrub, collector and the rest | 0.40 |
+
+**8 cores are out of reach with this tick and 4,800 connections.** The first three rows of the gateways take 3.8 cores, against a [roofline](#roofline) of about 3.2.
+With the storage nodes' 3.4 and the coordinators' 0.4, that leaves 0.4 cores for work that takes 3.2. A longer tick of the gateways would merge more writes, but read p99 is already above its target.
+
+## Costs elsewhere
+
+b99bb6da and this release, alternately, with `test/compare` on 3 server CPUs of a busy machine. Medians and ranges of three runs of 3 s, or of nine for large values.
+The builds precede the skipped ticks, which need 100,000 operations/s. Only the last three rows include [the step of the tick](load-stalls.md#the-first-second).
+
+| Case | b99bb6da | Since |
+|---|---|---|
+| One client: reads/s | 1,910 (1,521 to 2,595) | 2,050 (1,711 to 2,087) |
+| One client: writes/s | 432 (339 to 626) | **359** (359 to 405) |
+| Idle read p50; write p50, ms | 1.42; 3.80 | 1.33; 3.95 |
+| TLS, 512 clients: reads/s | 55,200 (52,800 to 66,800) | 54,900 (50,300 to 64,000) |
+| TLS, 512 clients: writes/s | 15,600 (13,200 to 15,800) | **13,600** (11,500 to 16,400) |
+| Values of 1 MiB: reads/s | 871 (768 to 906) | 830 (692 to 1,062) |
+| Values of 1 MiB: writes/s | 200 (141 to 213) | **163** (108 to 242) |
+| Incompressible values: reads/s | 57,000 (49,300 to 57,700) | 68,000 (62,600 to 70,700) |
+| Incompressible values: writes/s | 9,800 (9,700 to 11,300) | 11,300 (9,100 to 11,500) |
+| Peak of the largest node under a limit of 512 MiB, one run, MiB | 406 | 368 |
+
+Three medians of writes are 13 to 19% lower. Their ranges overlap, and other programs shared the disk. Seven further pairs of 2 s, with the data in memory and e0772daa,
+show no loss of a tenth, but exclude the cost of a sync:
+
+| Writes/s | b99bb6da | e0772daa |
+|---|---|---|
+| One client | 654 (501 to 910) | 700 (577 to 922) |
+| TLS, 512 clients | 17,100 (10,700 to 21,900) | 15,900 (13,600 to 23,900) |
+| Values of 1 MiB | 143 (117 to 176) | 170 (85 to 190) |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the reference load, six storage nodes took 4.7 to 5.0 cores, against 4.3 to 4.6 in v0.5.0 and [a roofline of about 2.5](steady-load.md#roofline). **The gap is not closed.**
+At the reference load, six storage nodes took 4.7 to 5.0 cores, against 4.3 to 4.6 in v0.5.0 and [a roofline of about 2.5](steady-load.md#roofline). **They now take 3.4 with 1M objects, by [skipping ticks](#every-second-tick), so a gap remains.**
 
 ## Where they go
 
@@ -29,6 +29,36 @@ the median was 8.7 ms against 11.0 in these runs.
 
 No function of kshard exceeds 0.06 cores. Context switches and wake-ups take 0.55. They follow the number of steps of a round and not the load, and the roofline
 allows too little for them. Only fewer busy nodes or [a longer tick](many-shards.md) reduce them.
+
+## Every second tick
+
+The rule for [many nodes](many-shards.md) also pays with six. All nodes switched each variant on or off at random every 200 ms, independently of the others, at the reference
+rates with 1M objects on a 32-core VM. A run of 40 s resolves about 1.5% of the CPU time and of a mean latency. The host withheld 2.6 cores in the first run, and 0.2 in the others.
+
+| Storage ticks of 8 ms instead of 4 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Storage nodes' CPU | -10% | -15% | -15% |
+| Coordinators' CPU | -22% | -17% | -15% |
+| Mean read | -11% | -6% | -5% |
+| Share of the reads above 12 ms | -43% | -50% | -48% |
+| Mean write | +4% | **+16%** | **+18%** |
+
+That trades about 2.3 ms of a write for 0.7 cores and a shorter tail of reads. Reads are nearer to their SLO than writes, so it is kept from 100,000 operations/s. Below that,
+cores are not scarce, and the longer tick would slow clients that wait for each write. Three further runs, with the variants below, took 10.2 to 10.4 cores at a p99 of 13 to 15 ms
+for reads, 24 to 28 for writes and 25 to 29 for watchers. They had the gateways' longer helper interval for half of the time, which is worth 0.15 cores. **Writes now miss their target of 25 ms more often.**
+
+| Other variant, by the same method | Effect |
+|---|---|
+| A worker keeps the first job that its own batch starts | None. On 4 saturated CPUs, reads were 6% shorter. |
+| The receiver yields after it has started a job, which then need not be stolen | Writes 1 to 3% shorter, and up to 3% less CPU. That is 0.3 ms, so it was not kept. |
+| Gateways tick 3 ms before the storage nodes instead of 2 | Writes 0 to 4% shorter. Not kept. |
+| 6 wake-ups a tick instead of 16 | No less CPU, and writes 5 to 9% longer |
+| 64 wake-ups; half the delay of a leader's log write | None |
+| The receiver does not check for a saturated scheduler | At most 1% in the means. The method clips the windows with a collection, for which the check exists. |
+| One helper of a gateway for each 1 ms of work instead of 0.5 | Gateways 5% less CPU, but 55 to 70% more reads above 12 ms |
+| Profile-guided optimization, from all nodes of a run on separate machines. Two clusters side by side on 3 CPUs, two runs. | Gateways 2 to 3% less CPU, and storage nodes none, within a noise of 4%. A build takes 6 CPU-minutes. |
+
+I expected the hand-offs between threads to be the loss. Neither of the first two variants saved measurable CPU: only fewer ticks do.
 
 ## Built and not kept
 

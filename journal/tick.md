@@ -78,7 +78,7 @@ An 8 ms tick took 2.0 cores there, at 14 and 24 ms. Two cores at v0.2.0's 9 and 
 
 - *The interval can follow the load directly.* 100 sequential clients alternated between 0 and 10 ms, since their rate falls as it rises. It is now smoothed over 150 ms.
 - *That smoothing explains the slow first second of the reference load.* 39e34394 raised the interval to its limit after about 16 ms instead of 300. The first second's read p99
-  was 38, 38, 44 and 48 ms, against 37, 41, 43 and 45 in the alternating runs. **No gain**, so that was reverted, and the cause is unknown.
+  was 38, 38, 44 and 48 ms, against 37, 41, 43 and 45 in the alternating runs. **No gain**, so that was reverted. It [did gain later](load-stalls.md#the-first-second).
 - *Reads from the leaders share more packets than reads in the gateway's zone.* They took 41,000 instead of 39,000.
 - *A shorter tick buys the read tail back.* At 3 ms it was 33, against 32 at 5 ms, for 0.9 cores more. That tail belongs to the gateways whose hosts withhold CPU:
   they see round trips of 5 ms where the others see 2.

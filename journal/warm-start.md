@@ -104,3 +104,26 @@ The host withheld 228 CPU-seconds during the fill and the first pair of the last
 - A follower of a warm leader now uses a quarter of the jobs, because one returning node broke the SLO for 3 to 4 s. Neither that gain nor the longer rolling restart was measured.
 - Each replica's own third of the keys was not built: the leader would still miss on two thirds of the writes, and each miss reads a huge page.
 - Not built: reading only the metadata of sealed log segments, which would save up to 0.8 s.
+
+## Applies, slow nodes and opens
+
+One run of the same scenario, with all of the following but the last, and with the [pace of a return](node-return.md). The host withheld no CPU.
+
+| Seconds from the start | |
+|---|---|
+| 0.9 | The nodes have read their logs |
+| 1.0, 1.1, 1.2, 1.4, 1.9, 4.4 | They have opened their databases. The one of 1.9 s was a leader. |
+| 4.3, 5.8 | The two leading nodes are warm. Only 6 to 8 cores were busy from 2 to 4 s, so they waited for the disk. |
+| 6 | The last of 34,000 failures |
+| 9 | The SLO holds, after 11 s or more before |
+| 10.7 to 12.3 | The followers are warm |
+
+**The target of 5 s is still missed.** By the time that the leaders are warm, the backlog is 3.8 s of requests, and it takes 3 s to drain.
+
+| Change | Evidence | Its own gain |
+|---|---|---|
+| Followers apply nothing while their leader is cold, and the notice starts with the election | Each cold apply reads a huge page | Not timed alone |
+| A cold node's latencies are not compared with its peers' | On 3 CPUs, two cold leaders counted as slow beside their idle followers. One lost its leaderships 0.2 s after it was warm, to cold nodes. | Only a simulated test |
+| A node opens eight databases at once | The opens above | Six replicas, beside 14 readers of 2 MiB: 3.6, 4.4 and 3.7 s to 1.2, 1.7 and 2.2. On an idle disk, 0.15 to 0.11. Not run at full size. |
+
+Reading the log in parallel, with `POSIX_FADV_WILLNEED` or with `O_DIRECT` gained nothing: 530 MB took 0.37 to 0.58 s in every way. Only an index for each sealed segment would shorten that.

@@ -108,18 +108,20 @@ def touch_memory(byte_count: int) -> None:
 @dataclass
 class CpuSample:
     unix_time: float
-    # The CPU seconds of the servers' CPUs ("busy"), of each role without restarted nodes,
+    # The CPU seconds of the servers' CPUs ("busy", from an arbitrary origin), of each role without restarted nodes,
     # and that the host withheld from all CPUs ("stolen").
     seconds: dict[str, float]
 
 
 def take_cpu_sample(server_cpus: set[int], nodes: list[Report]) -> CpuSample:
-    ticks: Counter[str] = Counter()
+    """Derives the busy time from the idle time, which the kernel measures. It only samples user and system time, and
+    at 250 Hz those samples all fall on one phase of kshard's tick of 4 ms."""
+    ticks = Counter(busy=round(time.monotonic() * CLOCK_TICKS_PER_SECOND * len(server_cpus)))
     for name, *fields in (line.split() for line in Path("/proc/stat").read_text().splitlines()):
         if name.startswith("cpu") and name != "cpu":
-            user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, fields[:8])
+            _user, _nice, _system, idle, iowait, _irq, _softirq, steal = map(int, fields[:8])
             ticks["stolen"] += steal
-            ticks["busy"] += user + nice + system + irq + softirq if int(name[3:]) in server_cpus else 0
+            ticks["busy"] -= idle + iowait + steal if int(name[3:]) in server_cpus else 0
     for node in nodes:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A killed node keeps its last count.
             fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
@@ -135,7 +137,8 @@ def format_cores(report: Report, samples: list[CpuSample]) -> str:
     cores = {
         name: (last.seconds[name] - first.seconds[name]) / (last.unix_time - first.unix_time) for name in last.seconds
     }
-    busy = cores.pop("busy")
+    # Time that the host withholds from a waking CPU counts as both idle and stolen, which makes "busy" too low.
+    busy = max(cores.pop("busy"), sum(cores.values()) - cores["stolen"])
     return f"cores {busy:.1f} (" + ", ".join(f"{name} {value:.1f}" for name, value in sorted(cores.items())) + ")"
 
 

@@ -167,6 +167,7 @@ func newScaleCommand() *cobra.Command {
 	flags.DurationVar(&options.RoundTrip, "round-trip", options.RoundTrip, "the mean round trip of the network")
 	flags.DurationVar(&options.Jitter, "jitter", 0, "the mean of a further, heavy-tailed part of each round trip")
 	flags.DurationVar(&options.DiskDelay, "disk-delay", options.DiskDelay, "the mean duration of disk work")
+	flags.DurationVar(&options.PacketCost, "packet-cost", 0, "the time that each sent or received packet takes of a node's one network thread")
 	flags.BoolVar(&options.ChargesCoordinators, "charge-coordinators", true, "charge the real time of the coordinators' code; false makes a run repeatable")
 	flags.Int64Var(&options.BalancerTrafficFactor, "balancer-traffic-factor", 0, "enable the balancer, and multiply the traffic that it sees")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the last measured step to this file; its label role names the nodes")

@@ -37,7 +37,7 @@ type cursor struct {
 	// remainingCount is the number of keys after the last response, and initialCount the number before the first.
 	remainingCount, initialCount int64
 	startTime                    time.Duration
-	// These fields sum this gateway's responses. waitTime is how long the client waited for their first chunks.
+	// These fields sum this gateway's responses. waitTime is how long the client waited for whole pages, or for the first chunk of a stream.
 	servedCount, servedBytes int64
 	waitTime                 time.Duration
 
@@ -61,6 +61,9 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 	c := t.findCursor(key, r)
 	if c == nil {
 		return
+	}
+	if !r.request.IsStream {
+		r.cursor = c
 	}
 	skippedCount := c.remainingCount - r.count
 	c.remainingCount = r.count - r.readCount

@@ -27,8 +27,8 @@ type Dependencies struct {
 	View      *cluster.View
 	Shards    ShardClient
 	Revisions watch.RevisionSource
-	// StartRevisionReads, if not nil, sends the waiting reads of Revisions before the next tick.
-	StartRevisionReads func()
+	// FetchRevisionPromptly, if not nil, is Revisions.FetchRevision with a lower latency and more packets.
+	FetchRevisionPromptly func(done func(domain.Revision))
 	// Bounds is used only while View shows a sequencer with bounds.
 	Bounds interface {
 		pointread.Sequencer

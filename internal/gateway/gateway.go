@@ -24,6 +24,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
@@ -72,6 +73,8 @@ type Statistics struct {
 	// AbortedLists counts the lists that were ended after Options.StallTimeout.
 	AbortedLists uint64
 	Watch        watch.Statistics
+	// These are the waits of long lists: for their start, for the admission of a scan, and of a response for its header and for its first chunk.
+	StartTimes, AdmissionTimes, HeaderTimes, FirstChunkTimes measure.Histogram
 }
 
 // Gateway routes the requests of etcd clients to shards.
@@ -84,12 +87,12 @@ type Gateway struct {
 	counts       countCache
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
-	// fetcher makes the sequencer reads that a closed list cancels. openAwaitCount is the number of the others.
-	fetcher        *watch.RevisionFetcher
-	openAwaitCount int
-	watches        *watch.Hub
-	freeCalls      flowcontrol.FreeList[pointCall]
-	viewChanges    eventloop.Signal
+	// The fetchers make the sequencer reads that a closed list cancels. openAwaitCount is the number of the others.
+	fetcher, promptFetcher *watch.RevisionFetcher
+	openAwaitCount         int
+	watches                *watch.Hub
+	freeCalls              flowcontrol.FreeList[pointCall]
+	viewChanges            eventloop.Signal
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
@@ -109,10 +112,13 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options.Watch.GetListRate, options.Watch.Bounds = cursors.getListRate, dependencies.Bounds
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
-		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions),
+		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions.FetchRevision),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
-	g.starts.admission = g.admission
+	g.starts.admission, g.promptFetcher = g.admission, g.fetcher
+	if dependencies.FetchRevisionPromptly != nil {
+		g.promptFetcher = watch.NewRevisionFetcher(dependencies.FetchRevisionPromptly)
+	}
 	dependencies.View.AddListener(func(*cluster.State) {
 		g.drainStartupQueue()
 		g.viewChanges.Broadcast()

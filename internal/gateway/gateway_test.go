@@ -176,3 +176,25 @@ func TestListsAndWatchesAreExactThroughMovesAndFailures(t *testing.T) {
 		})
 	}
 }
+
+func TestQuietFeedLeavesAPausedFollowerThatGetsNoRequests(t *testing.T) {
+	c, span := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1)
+	c.write(span.Start+"a", wire.MutationPut)
+	leader := c.components.Shards.GetKnownLeader(c.findOwner(span))
+	var follower domain.NodeID
+	c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+		if _, isUpdate := message.(*wire.FeedUpdate); isUpdate && from != leader {
+			follower = from
+		}
+		return true
+	}
+	var recorded *recordedWatch
+	for index := 0; follower == 0; index++ {
+		span = keyspace.NewPrefixSpan(fmt.Sprint(getNamespaceSpan(1).Start, index))
+		recorded = c.startWatch(span, c.getLastRevision()+1, 0)
+		c.RunFor(2 * time.Second)
+	}
+	c.nodes[follower].Pause(time.Hour)
+	c.startWrite(span.Start+"a", wire.MutationPut)
+	require.True(t, c.RunUntil(2*wire.FeedHeartbeatInterval-100*time.Millisecond, func() bool { return len(recorded.events) > 0 }))
+}

@@ -49,6 +49,9 @@ type ListRequest struct {
 	// ShouldDecompress lets the list use spare cores to decompress values that the caller would
 	// otherwise decompress in sequence. The values remain in a valid stored form.
 	ShouldDecompress bool
+	// AllowsLateHeader lets a page of a long list send its keys while the sequencer read of its header is open. Those chunks
+	// have no HeaderRevision, which follows in an empty last chunk.
+	AllowsLateHeader bool
 	// Hint lets the list omit keys, and Limit then counts the others. It is ignored before format version 6, for a
 	// count and for a single key.
 	Hint *selector.Hint
@@ -88,7 +91,7 @@ type List struct {
 	unreadSizes []int64
 	// resumeTask, if set, wakes a stream that waits for an acknowledgement.
 	resumeTask func()
-	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
+	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush. So does the request for a speculative list.
 	headerRevision domain.Revision
 	headerFetch    watch.RevisionFetch
 	resumeFlush    func()
@@ -96,8 +99,12 @@ type List struct {
 	start pageStart
 	// waitTime is the time from requestTime until the first chunk.
 	requestTime, waitTime time.Duration
-	expiryCount           int
-	hasSentChunk          bool
+	// cursor is set once a page has been recorded in it.
+	cursor       *cursor
+	expiryCount  int
+	hasSentChunk bool
+	// hasLateHeader is set if the first chunk has preceded headerRevision.
+	hasLateHeader bool
 	// deletionDeadline is zero until the list first waits for a range deletion.
 	deletionDeadline time.Duration
 	// isPrefetched is set if the list began as a speculative one.
@@ -129,7 +136,9 @@ func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 	} else {
 		l.request, l.sink = request, sink
 		l.account.setMemoryKind(l.account.memory.key.kind)
-		l.fetchHeaderRevision()
+		if l.fetchHeaderRevision(); l.resumeFlush != nil {
+			l.resumeFlush()
+		}
 	}
 	l.requestTime = g.loop.GetTime()
 	return l
@@ -159,17 +168,25 @@ func (l *List) getNamespace() string {
 
 func (l *List) isSpeculative() bool { return l.sink == nil }
 
+// isLatencyCritical reports whether the list is one of many sequential pages, whose waits for their headers add up to many seconds.
+func (l *List) isLatencyCritical() bool {
+	return l.hasPriority && !l.request.IsStream && l.request.Limit > l.gateway.loop.Tuning.Lists.SmallKeyCount
+}
+
 func (l *List) fetchHeaderRevision() {
 	l.headerFetch.Cancel()
-	l.headerFetch = l.gateway.fetcher.FetchRevision(func(revision domain.Revision) {
+	fetcher := l.gateway.fetcher
+	if l.isLatencyCritical() {
+		fetcher = l.gateway.promptFetcher
+	}
+	l.headerFetch = fetcher.FetchRevision(func(revision domain.Revision) {
+		if l.isLong() {
+			l.gateway.admission.statistics.HeaderTimes.AddDuration(l.gateway.loop.GetTime() - l.requestTime)
+		}
 		if l.headerRevision = max(l.headerRevision, revision); l.resumeFlush != nil {
 			l.resumeFlush()
 		}
 	})
-	// The pages of a long list are sequential, so a tick for each would add up to many seconds.
-	if l.isLong() && l.request.Limit > l.gateway.loop.Tuning.Lists.SmallKeyCount && l.gateway.dependencies.StartRevisionReads != nil {
-		l.gateway.dependencies.StartRevisionReads()
-	}
 }
 
 // Acknowledge reports that the oldest unacknowledged chunk has left the process. It releases that
@@ -192,7 +209,10 @@ func (l *List) RecordProgress() { l.account.recordProgress() }
 // Close cancels the list if it is still running and releases its memory.
 func (l *List) Close() {
 	if !l.isClosed {
-		l.isClosed = true
+		if l.isClosed = true; l.cursor != nil {
+			// A client decodes a page only after its last byte, so the transfer is no time of its own.
+			l.cursor.waitTime += l.gateway.loop.GetTime() - l.requestTime - l.waitTime
+		}
 		l.task.Cancel()
 		l.headerFetch.Cancel()
 		l.account.close()
@@ -255,6 +275,9 @@ func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
 	l.unreadSizes = append(l.unreadSizes, size)
 	if !l.hasSentChunk {
 		l.hasSentChunk, l.waitTime = true, l.gateway.loop.GetTime()-l.requestTime
+		if l.isLong() {
+			l.gateway.admission.statistics.FirstChunkTimes.AddDuration(l.waitTime)
+		}
 	}
 	l.sink(chunk, nil)
 	for !chunk.IsLast && l.isWindowFull() {

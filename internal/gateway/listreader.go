@@ -364,21 +364,59 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) error {
 		r.account.releaseBuffered()
 		return nil
 	}
+	if r.isSpeculative() {
+		task.Wait(func(resolve func()) { r.resumeFlush = resolve })
+	}
+	if !r.hasSentChunk {
+		r.hasLateHeader = r.headerRevision == 0 && r.request.AllowsLateHeader && r.isLatencyCritical() && len(r.keyValues) > 0
+		if !r.hasLateHeader {
+			if err := r.awaitHeader(task); err != nil {
+				return err
+			}
+		}
+	}
+	keyValues := r.keyValues
+	r.keyValues = nil
+	if !r.hasLateHeader {
+		r.sendChunk(task, r.newChunk(keyValues, r.headerRevision, isLast))
+	} else if err := r.sendBeforeHeader(task, keyValues, isLast); err != nil {
+		return err
+	}
+	if isLast && len(keyValues) > 0 && r.request.Hint == nil {
+		r.gateway.cursors.recordResponse(r, keyValues[len(keyValues)-1].Key)
+	}
+	return nil
+}
+
+// sendBeforeHeader sends keyValues, and after the last ones the header.
+func (r *listReader) sendBeforeHeader(task *eventloop.Task, keyValues []domain.KeyValue, isLast bool) error {
+	if len(keyValues) > 0 {
+		r.sendChunk(task, r.newChunk(keyValues, 0, false))
+	}
+	if !isLast {
+		return nil
+	}
+	err := r.awaitHeader(task)
+	if err == nil {
+		r.sendChunk(task, r.newChunk(nil, r.headerRevision, true))
+	}
+	return err
+}
+
+func (r *listReader) awaitHeader(task *eventloop.Task) error {
 	if r.headerRevision == 0 {
 		task.Wait(func(resolve func()) { r.resumeFlush = resolve })
 	}
 	// The read of headerRevision may have reported a compaction that the view lacks.
-	if !r.hasSentChunk && r.request.Revision > 0 && r.snapshot < r.gateway.dependencies.Revisions.GetCompactRevision() {
+	if r.request.Revision > 0 && r.snapshot < r.gateway.dependencies.Revisions.GetCompactRevision() {
 		return ErrCompacted
 	}
-	chunk := &Chunk{
-		HeaderRevision: r.headerRevision, KeyValues: r.keyValues, Count: r.count,
+	return nil
+}
+
+func (r *listReader) newChunk(keyValues []domain.KeyValue, headerRevision domain.Revision, isLast bool) *Chunk {
+	return &Chunk{
+		HeaderRevision: headerRevision, KeyValues: keyValues, Count: r.count,
 		HasMore: !r.request.IsCountOnly && r.targetCount < r.count, IsLast: isLast, FollowingBytes: max(r.responseBytes-r.getEncodedBytes(), 0),
 	}
-	r.keyValues = nil
-	r.sendChunk(task, chunk)
-	if isLast && len(chunk.KeyValues) > 0 && r.request.Hint == nil {
-		r.gateway.cursors.recordResponse(r, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
-	}
-	return nil
 }

@@ -96,7 +96,9 @@ func (p *permit) start() {
 	c, a := p.account, p.account.admission
 	a.slots[p.slot]++
 	p.shard.slots[p.slot]++
-	a.statistics.RunningScans++
+	if a.statistics.RunningScans++; c.list.isLong() {
+		a.statistics.AdmissionTimes.AddDuration(a.loop.GetTime() - p.requestTime)
+	}
 	if p.key.memory != nil {
 		p.reservation = c.getPageBytes(p.key.class)
 		if !p.shard.isUnresponsive(a.loop.GetTime()) {

@@ -120,3 +120,37 @@ func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
 	require.True(t, c.RunUntil(time.Minute, func() bool { return answeredCount == readCount }))
 	require.Less(t, transferCount, readCount*5/4)
 }
+
+func TestReadsAndScansAvoidANodeThatCatchesUpAlthoughItAnswersFirst(t *testing.T) {
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	revision := c.write(key, wire.MutationPut)
+	lagging := firstStorageID + (c.components.Shards.GetKnownLeader(1)-firstStorageID+1)%3
+	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+		if from >= firstStorageID && from != lagging && to == gatewayID {
+			return 5 * time.Millisecond
+		}
+		return 0
+	}
+	requestCount := 0
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		read, isRead := message.(*wire.ReplicaReadRequest)
+		if _, isScan := message.(*wire.ScanRequest); to == lagging && (isScan || isRead && len(read.Keys) > 0) {
+			requestCount++
+		}
+		return true
+	}
+	c.nodes[lagging].WorkStallRate = 1
+	c.measureReads(key, revision, 1500*time.Millisecond)
+	require.Positive(t, requestCount)
+	requestCount = 0
+	c.measureReads(key, revision, 100*time.Millisecond)
+	for range 6 {
+		_, err := c.list(gateway.ListRequest{Span: getNamespaceSpan(1)})
+		require.NoError(t, err)
+	}
+	require.Zero(t, requestCount)
+	c.nodes[lagging].WorkStallRate = 0
+	c.nodes[lagging].ResumeWork()
+	c.measureReads(key, revision, 2*time.Second)
+	require.Positive(t, requestCount)
+}

@@ -161,6 +161,17 @@ func TestListRateExcludesTheWaitForSlowScans(t *testing.T) {
 	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
 }
 
+func TestListRateExcludesTheTransferOfPages(t *testing.T) {
+	const transferTime, decodingTime = 30 * time.Millisecond, 10 * time.Millisecond
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	for pageIndex := range 10 {
+		s.waitForLists(s.startList(s.getPageRequest(pageIndex), transferTime))
+		s.RunFor(decodingTime)
+	}
+	expectedRate := float64(testPageSize*getMemorySize(&s.keyValues[0])) / decodingTime.Seconds()
+	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
+}
+
 func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	var calls []*listCall

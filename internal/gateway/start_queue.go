@@ -55,7 +55,9 @@ func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, release func()) (h
 	}
 	var item *flowcontrol.Item[startFlow, func()]
 	var timeout *eventloop.Timer
+	startTime := loop.GetTime()
 	defer func() {
+		q.admission.statistics.StartTimes.AddDuration(loop.GetTime() - startTime)
 		timeout.Stop()
 		q.waiting.Remove(item)
 	}()

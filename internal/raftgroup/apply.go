@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -33,6 +34,8 @@ type entryApplier struct {
 	pausedDatabase *raftstore.Database
 	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
 	applicableIndex uint64
+	// lastChangeIndex is the last membership change among those entries.
+	lastChangeIndex uint64
 	// isWaitingForBudget is true from budgetWaitTime until budget calls retryApply.
 	isWaitingForBudget bool
 	budgetWaitTime     time.Duration
@@ -41,6 +44,10 @@ type entryApplier struct {
 	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
 	applyTime, applyDuration time.Duration
 	onProgress               func()
+	// These follow from the last SetApplyPace, at which pacedCommitIndex was committed. credit counts entries.
+	credit           catchup.Credit
+	isSuspended      bool
+	pacedCommitIndex uint64
 }
 
 const stalledApplyAge = 2 * time.Second
@@ -54,10 +61,18 @@ func (a *entryApplier) isStalled() bool {
 	return a.isApplying && a.loop.GetTime()-a.applyTime > stalledApplyAge
 }
 
+func (a *entryApplier) recordCommittedEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if a.applicableIndex = entry.GetIndex(); entry.GetType() != raftpb.EntryNormal {
+			a.lastChangeIndex = a.applicableIndex
+		}
+	}
+}
+
 // admitBatch returns the next entries to apply, for which it has acquired byteCount from the node's budget, or
 // nil. It uses loaded if that starts with the right entry.
 func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {
-	if a.isApplying || a.isWaitingForBudget || a.pausedDatabase == a.core.database || a.core.isStopped || a.core.applied.Index >= a.applicableIndex {
+	if a.isApplying || a.isWaitingForBudget || a.pausedDatabase == a.core.database || a.core.isStopped || a.core.applied.Index >= a.applicableIndex || a.mustWaitForTick() {
 		return nil, 0
 	}
 	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != a.core.applied.Index+1 {
@@ -122,6 +137,7 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 		}
 		a.core.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries[:len(outcomes)]})
 		a.isApplying = false
+		a.credit.AddAmount(-int64(len(outcomes)))
 		if a.group.updateLeadership(); a.onProgress != nil {
 			a.onProgress()
 		}

@@ -17,6 +17,9 @@ import (
 // before it involves the witnesses. It affects only latency and load.
 const attestationDelay = 2 * time.Millisecond
 
+// Above maxImmediateReleaseCount withheld acknowledgements, those of one batch of events share a pass over all of them.
+const maxImmediateReleaseCount = 64
+
 // attester is implemented by witness.Attester.
 type attester interface {
 	IsAttested(witness.DurableLSN, witness.Waiter) bool
@@ -43,6 +46,8 @@ type commitGate struct {
 	loop     *eventloop.Loop
 	core     *raftCore
 	attester attester
+	// isReleaseDeferred is true while ReleaseAttested waits for the end of the batch of events.
+	isReleaseDeferred bool
 
 	// The other fields belong to term.
 	term uint64
@@ -80,7 +85,15 @@ func (c *commitGate) stepMessage(message *raftpb.Message, lsn witness.DurableLSN
 	}) {
 		c.withheld = append(c.withheld, withheldAcknowledgement{received, c.loop.GetTime() + attestationDelay + c.loop.GetTickInterval()})
 	}
-	c.ReleaseAttested()
+	if len(c.withheld) <= maxImmediateReleaseCount {
+		c.ReleaseAttested()
+	} else if !c.isReleaseDeferred {
+		c.isReleaseDeferred = true
+		c.loop.Defer(func() {
+			c.isReleaseDeferred = false
+			c.ReleaseAttested()
+		})
+	}
 }
 
 // getCommonIndex returns the highest index that all members have acknowledged.
@@ -94,14 +107,26 @@ func (c *commitGate) getCommonIndex() uint64 {
 	return index
 }
 
-func (c *commitGate) hasMajorityAbove(index uint64) bool {
-	count := 0
+// getMajorityIndex returns the highest index that a majority of the voters has acknowledged.
+func (c *commitGate) getMajorityIndex() uint64 {
+	indexes := make([]uint64, 1, 8) // The zero stands for a group without voters.
 	for _, id := range c.core.applied.Voters {
-		if c.latest[id].index > index {
-			count++
+		indexes = append(indexes, c.latest[id].index)
+	}
+	slices.Sort(indexes)
+	return indexes[len(indexes)/2]
+}
+
+// listSufficientIndexes returns the lowest withheld index of each member that is at or above majorityIndex.
+// A later LSN of that member can share the request of the acknowledgement that completes its majority.
+func (c *commitGate) listSufficientIndexes(majorityIndex uint64) map[domain.ReplicaID]uint64 {
+	indexes := map[domain.ReplicaID]uint64{}
+	for _, next := range c.withheld {
+		if lowest, isKnown := indexes[next.from]; (!isKnown || next.index < lowest) && next.index >= majorityIndex {
+			indexes[next.from] = next.index
 		}
 	}
-	return 2*count > len(c.core.applied.Voters)
+	return indexes
 }
 
 // NeedsRecoveries implements witness.Waiter.
@@ -122,9 +147,14 @@ func (c *commitGate) ReleaseAttested() {
 		return isSafe
 	})
 	// LSNs that wait for a majority of acknowledgements share one request.
-	isDue := commonIndex < commitIndex && c.hasMajorityAbove(commitIndex)
+	majorityIndex := c.getMajorityIndex()
+	isDue := commonIndex < commitIndex && majorityIndex > commitIndex
+	sufficientIndexes := c.listSufficientIndexes(majorityIndex)
 	// The newest LSNs go first, since they cover the older ones.
 	for _, next := range slices.Backward(c.withheld) {
+		if sufficient, isKnown := sufficientIndexes[next.from]; isKnown && next.index > sufficient {
+			continue
+		}
 		if delay := c.withheld[0].requestTime - c.loop.GetTime(); isDue || delay <= 0 {
 			c.attester.RequestAttestation(next.lsn, c)
 		} else if !c.timer.IsPending() {

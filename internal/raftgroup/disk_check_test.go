@@ -17,7 +17,10 @@ import (
 
 // startWitnessedCluster starts a group of three, and three witnesses outside it.
 func startWitnessedCluster(t *testing.T) (c *testCluster, witnesses []*testNode) {
-	ids := []domain.NodeID{4, 5, 6}
+	return startClusterWithWitnesses(t, 4, 5, 6)
+}
+
+func startClusterWithWitnesses(t *testing.T, ids ...domain.NodeID) (c *testCluster, witnesses []*testNode) {
 	c = startCluster(t, 3, rafthost.Options{GetWitnesses: func() witness.Members { return witness.Members{Coordinators: ids} }})
 	for _, id := range ids {
 		witnesses = append(witnesses, &testNode{id: id, bootRecord: &world.BootRecord{}})
@@ -107,6 +110,26 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
 		})
 	}
+}
+
+// A witness also answers while it replays its catalog replica, from a view in which a finished removal is still open.
+func TestCheckAsksAVerifiedWitnessAgainUntilItsListIsFinal(t *testing.T) {
+	c, witnesses := startClusterWithWitnesses(t, 4, 5, 6, 7, 8, 9)
+	c.RunFor(time.Second)
+	dead, rebooted, replaying := witnesses[0], witnesses[1:3], witnesses[3]
+	final := replaying.getWitnesses()
+	replaying.getWitnesses = func() witness.Members {
+		return witness.Members{Coordinators: final.Coordinators, LeavingCoordinators: []domain.NodeID{10}}
+	}
+	dead.Crash()
+	for _, node := range rebooted {
+		node.bootRecord = &world.BootRecord{}
+		require.NoError(t, c.restartNode(node, node.copyDisk()))
+	}
+	c.RunFor(time.Minute)
+	require.Zero(t, rebooted[0].host.GetDisk())
+	replaying.getWitnesses = func() witness.Members { return final }
+	c.waitUntil("the disks have passed", func() bool { return rebooted[0].host.GetDisk() != 0 && rebooted[1].host.GetDisk() != 0 })
 }
 
 func TestIntactMajorityStartsWithoutTheOthers(t *testing.T) {

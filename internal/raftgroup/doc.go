@@ -6,6 +6,7 @@
 //	raftstore   the shared log, the manifest and the databases
 //	snapshot    the transfer of a database
 //	integrity   the scrub, the comparison of replicas, and the rebuild of a damaged one
+//	catchup     the limits on the catch-up of a follower
 //	membership  the order of configuration changes
 //	rollback    the restrictions on a replica whose disk may have lost writes
 //	rafthost    the life cycle of the disk and its replicas; it alone imports this package

@@ -157,6 +157,9 @@ func (e *elector) scheduleFirstElection() {
 	candidates := slices.DeleteFunc(slices.Clone(e.core.applied.Voters), func(id domain.ReplicaID) bool { return id == e.core.leader })
 	if index := slices.Index(candidates, e.core.ID); index >= 0 {
 		rank := (index + int(e.core.Shard)) % len(candidates)
+		if e.core.IsCatchingUp() { // It would serve only once it has applied its backlog.
+			rank += len(candidates)
+		}
 		e.scheduleElection(5*time.Millisecond + time.Duration(rank)*(campaignStagger+e.getNearestRoundTrip()))
 	}
 }

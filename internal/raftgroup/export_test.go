@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
@@ -25,7 +26,7 @@ type (
 const (
 	IgnoreDelay                    = ignoreDelay
 	LeaderTimeout                  = leaderTimeout
-	MaxAppendBytes                 = maxAppendBytes
+	MaxAppendBytes                 = catchup.MaxAppendBytes
 	MaxLeaderStallAge              = maxLeaderStallAge
 	StalledDiskLatency             = stalledDiskLatency
 	TransferAcknowledgementTimeout = transferAcknowledgementTimeout

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
@@ -39,8 +40,6 @@ type Group struct {
 	loop            *eventloop.Loop
 	machine         Machine
 	isBuildingReady bool
-	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
-	peerCommitIndex uint64
 	// nextRefusalTime is the earliest time at which an append that does not fit on the disk is answered.
 	nextRefusalTime time.Duration
 
@@ -76,7 +75,7 @@ func newGroup(s *Set, opened *raftstore.Database) (*Group, error) {
 		ID: uint64(g.ID), Storage: raftStorage{g}, Applied: g.applied.Index,
 		ElectionTick: quorumCheckTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
+		MaxSizePerMsg: catchup.MaxAppendBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
 		Logger: raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, g.loop.Logger.With("shard", g.Shard)},
 	})
 	if err != nil {
@@ -124,6 +123,7 @@ func (g *Group) handleTick() {
 		g.scheduleReady()
 	}
 	g.peers.recordAppliedIndex()
+	g.renewSendCredits()
 	g.sender.ExpireTransfers()
 	g.leaderWaiters.answerDueWaiters()
 	g.comparer.RequestDueComparisons(g.leader)
@@ -168,11 +168,6 @@ func (g *Group) close(policy raftstore.Retention) {
 // GetMachine returns the state machine. Installing a snapshot replaces it.
 func (g *Group) GetMachine() Machine { return g.machine }
 
-// GetUnappliedCount returns the number of entries that are known to be committed but not applied.
-func (g *Group) GetUnappliedCount() uint64 {
-	return max(g.hardState.GetCommit(), g.peerCommitIndex, g.applied.Index) - g.applied.Index
-}
-
 // SetProgressListener makes the group call listener after each batch of applied entries, including
 // those that the machine does not see. It lasts as long as the current machine.
 func (g *Group) SetProgressListener(listener func()) { g.applier.onProgress = listener }
@@ -210,7 +205,9 @@ func (g *Group) processReady() {
 			g.leader, g.isRaftLeader = domain.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
 		}
 		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
-			g.set.catchUpWindows.recordCommit(raftstore.GetDataSize(ready.CommittedEntries))
+			committedBytes := raftstore.GetDataSize(ready.CommittedEntries)
+			g.set.catchUpWindows.RecordCommit(committedBytes)
+			g.addSendCredits(committedBytes)
 		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {
@@ -220,7 +217,7 @@ func (g *Group) processReady() {
 				g.appender.scheduleAppend(message, hasVoted)
 			case raftpb.MsgStorageApply:
 				g.reportToObserver(message)
-				g.applier.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
+				g.applier.recordCommittedEntries(message.Entries)
 			default:
 				g.outbox.sendRaftMessage(message)
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
@@ -63,7 +64,7 @@ type Set struct {
 	scrubber       *integrity.Scrubber
 	relocator      relocator
 	applyBudget    *raftstore.ApplyBudget
-	catchUpWindows catchUpWindows
+	catchUpWindows *catchup.Windows
 
 	// groups is sorted by shard. Each change replaces the slice.
 	groups     []*Group
@@ -75,7 +76,7 @@ func NewSet(loop *eventloop.Loop, store *raftstore.Store, options SetOptions) *S
 	s := &Set{
 		loop: loop, store: store, options: options, owner: options.Owner, witness: options.Witness,
 		fetcher: snapshot.NewFetcher(loop, store, options.SnapshotBytesPerSecond), applyBudget: raftstore.NewApplyBudget(&loop.Tuning.Replication),
-		catchUpWindows: catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}},
+		catchUpWindows: catchup.NewWindows(loop),
 	}
 	s.rebuilder = integrity.NewRebuilder(loop, store, s.fetcher, integrityAdapter{s})
 	s.scrubber = integrity.NewScrubber(loop, store, integrityAdapter{s}, options.ScrubInterval)

@@ -116,11 +116,12 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		if !message.Reject {
 			g.sender.RecordAcceptedAppend(message.From)
 		}
-		g.set.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
+		g.set.catchUpWindows.RecordResponse(message.From.GetNode(), message.Shard, message.Index, message.Reject)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.store.RequestWrite() // See scheduleAppend.
 		}
 	case raftpb.MsgHeartbeatResp:
+		sender.isCatchingUp = message.IsCatchingUp
 		g.latencies.recordReport(g.peers.getPeer(message.From), message.QuorumLatency)
 	case raftpb.MsgPreVote:
 		if g.isRaftLeader {

@@ -35,14 +35,17 @@ func (t *leadershipTransferrer) drainLeadership() bool {
 }
 
 // transferLeadership starts a transfer to the voter on node, or with zero to the one with the
-// longest log. It reports whether such a voter is active and caught up.
+// longest log, among those that have applied it if possible. It reports whether such a voter is active and caught up.
 func (t *leadershipTransferrer) transferLeadership(node domain.NodeID) bool {
-	var best, bestMatch uint64
+	var best, bestScore uint64
 	t.core.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-		replica := domain.ReplicaID(id)
+		replica, score := domain.ReplicaID(id), progress.Match
+		if t.peers.getPeer(replica).isCatchingUp {
+			score = min(score, 1)
+		}
 		if replica != t.core.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
-			t.peers.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
-			best, bestMatch = id, progress.Match
+			t.peers.isCaughtUp(replica, &progress) && score > bestScore {
+			best, bestScore = id, score
 		}
 	})
 	if term := t.core.GetTerm(); best != 0 && t.core.raft.BasicStatus().LeadTransferee == 0 {

@@ -38,8 +38,9 @@ type raftMessage struct {
 	StorageListsVersion uint64
 	// Applied may be the sender's last applied entry, in a pre-vote and its answer; see Group.learnCommitIndex.
 	Applied wal.Position
-	// QuorumLatency is the sender's, in a MsgHeartbeatResp.
+	// QuorumLatency and IsCatchingUp describe the sender, in a MsgHeartbeatResp.
 	QuorumLatency time.Duration
+	IsCatchingUp  bool
 	// deferral is not encoded.
 	deferral wire.Deferral
 }
@@ -54,6 +55,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.Applied.Index)
 		codec.CodeInt(c, &m.Applied.Term)
 		codec.CodeInt(c, &m.QuorumLatency)
+		c.CodeBool(&m.IsCatchingUp)
 	} else {
 		m.codeFormat5(c)
 	}

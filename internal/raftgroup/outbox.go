@@ -80,7 +80,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		encoded.Applied.Index, encoded.Applied.Term = o.core.applied.Index, o.core.applied.Term
 	}
 	if message.GetType() == raftpb.MsgHeartbeatResp {
-		encoded.QuorumLatency = max(*o.quorumLatency, 1)
+		encoded.QuorumLatency, encoded.IsCatchingUp = max(*o.quorumLatency, 1), o.core.IsCatchingUp()
 	}
 	encoded.DataChecksum = encoded.computeDataChecksum()
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)

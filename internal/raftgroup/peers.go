@@ -11,8 +11,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
+
+// maxLagEntries is the lag up to which a replica counts as current. A busy shard commits that many entries in about 250 ms.
+const maxLagEntries = 64
 
 // peer is what a replica knows about another member.
 type peer struct {
@@ -25,6 +29,10 @@ type peer struct {
 	// catchUpPosition changes with each acknowledged chunk or entry. It last did at about catchUpTime.
 	catchUpPosition uint64
 	catchUpTime     time.Duration
+	// sendCredit counts the bytes of stored entries.
+	sendCredit catchup.Credit
+	// isCatchingUp is the peer's last report.
+	isCatchingUp bool
 	// matchedTerm is the last term in which the peer accepted an append of this replica.
 	matchedTerm uint64
 	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
@@ -96,7 +104,6 @@ func (s *peerSet) areAllVotersActive() bool {
 
 // isCaughtUp allows for the entries that the other members commit during two round trips to a distant one.
 func (s *peerSet) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
-	const maxLagEntries = 64
 	requiredIndex := s.core.applied.Index
 	if tickCount := min(int(2*s.loop.GetPath(id.GetNode()).RoundTrip/TickInterval), len(s.appliedIndexes)-1); tickCount > 0 {
 		requiredIndex = cmp.Or(s.appliedIndexes[tickCount], requiredIndex)

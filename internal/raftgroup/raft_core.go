@@ -33,6 +33,8 @@ type raftCore struct {
 	isLeader bool
 	// lastIndex is the last index of the log while isLeader is true.
 	lastIndex uint64
+	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
+	peerCommitIndex uint64
 }
 
 // IsLeader reports whether the replica believes that it leads and has applied every earlier term.
@@ -55,6 +57,14 @@ func (c *raftCore) GetHeader(status wire.Status) wire.Header {
 
 // GetAppliedIndex returns the last index whose result the machine has received.
 func (c *raftCore) GetAppliedIndex() uint64 { return c.applied.Index }
+
+// GetUnappliedCount returns the number of entries that are known to be committed but not applied.
+func (c *raftCore) GetUnappliedCount() uint64 {
+	return max(c.hardState.GetCommit(), c.peerCommitIndex, c.applied.Index) - c.applied.Index
+}
+
+// IsCatchingUp reports whether the replica is a voter that has far from applied all committed entries.
+func (c *raftCore) IsCatchingUp() bool { return c.GetUnappliedCount() > maxLagEntries && c.isVoter() }
 
 // GetLastIndex returns the last index of the leader's log.
 func (c *raftCore) GetLastIndex() uint64 { return c.lastIndex }

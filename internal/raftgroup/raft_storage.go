@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -18,35 +19,42 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return s.group.hardState, s.group.applied.BuildSnapshot().Metadata.ConfState, nil
 }
 
-// Entries returns none for a follower whose node has a full catchUpWindow. Raft then sends an empty append.
+// Entries returns none for a follower without a sendCredit, or whose node has a full window. Raft then sends an empty append.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	g, limits := s.group, &s.group.loop.Tuning.Replication
 	recipient := s.findRecipient(low)
 	if recipient == 0 {
 		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
 	}
+	credit := &g.peers.getPeer(recipient).sendCredit
 	if low > g.truncator.retained.GetBaseIndex() {
-		if maxBytes = uint64(g.set.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
+		if credit.IsExhausted() {
 			return nil, nil
 		}
+		admittedBytes := int64(g.set.catchUpWindows.AdmitBytes(recipient.GetNode(), g.Shard))
+		if admittedBytes == 0 {
+			return nil, nil
+		}
+		maxBytes = uint64(credit.LimitAmount(admittedBytes))
 	}
 	entries, err := s.readEntries(low, high, maxBytes)
 	if err == nil {
-		g.set.catchUpWindows.recordMessage(recipient, g.Shard, entries)
+		g.set.catchUpWindows.RecordMessage(recipient.GetNode(), g.Shard, entries)
+		credit.AddAmount(-int64(raftstore.GetDataSize(entries)))
 	}
 	return entries, err
 }
 
-// findRecipient returns the node for which raft reads the entries from index on, or zero if it needs them itself.
+// findRecipient returns the member for which raft reads the entries from index on, or zero if it needs them itself.
 // Raft does not say so, but outside of a Ready a leader reads only what it sends.
-func (s raftStorage) findRecipient(index uint64) (recipient domain.NodeID) {
+func (s raftStorage) findRecipient(index uint64) (recipient domain.ReplicaID) {
 	g := s.group
 	if g.isBuildingReady || g.raft.BasicStatus().RaftState != raft.StateLeader {
 		return 0
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replica := domain.ReplicaID(id); replica != g.ID && progress.Next == index && !progress.IsPaused() && (recipient == 0 || g.peers.isPeerActive(replica)) {
-			recipient = replica.GetNode()
+			recipient = replica
 		}
 	})
 	return recipient

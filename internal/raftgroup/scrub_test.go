@@ -55,3 +55,16 @@ func TestFlushIntoAMissingDirectoryStartsARebuild(t *testing.T) {
 	require.Eventually(t, func() bool { return len(flushed) > 0 }, 30*time.Second, time.Millisecond, "the flush has not returned")
 	c.requireRepaired(targetNode, cluster.AlarmDamaged, leader, followers[1])
 }
+
+func TestNodesScrubSmallDatabasesAtDifferentTimes(t *testing.T) {
+	c := startCluster(t, 5, rafthost.Options{})
+	countFinishedNodes := func() (count uint64) {
+		for _, node := range c.nodes {
+			count += node.host.GetStatistics().Scrub.PassCount
+		}
+		return count
+	}
+	c.waitUntil("a node has finished a pass", func() bool { return countFinishedNodes() > 0 })
+	c.RunFor(100 * time.Millisecond)
+	require.Less(t, countFinishedNodes(), uint64(len(c.nodes)))
+}

@@ -2,18 +2,23 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 // One warm leader can serve all requests of its shard. While a leader is cold, its followers therefore suspend their loads and
-// refuse scans, which leaves the disks and cores to a third of the data. Until they are warm themselves, they then load with one
-// job beside the leader's backlog of requests, and refuse the point reads that miss. This affects only timing.
+// applies, and refuse scans and feeds, which leaves the disks and cores to a third of the data. Until they are warm themselves,
+// they then load with one job beside the leader's backlog of requests, and refuse the point reads that miss. This affects only timing.
 // journal/warm-start.md has the measurements.
+//
+// A follower whose cores other processes need also loads with one job. It applies its backlog only afterwards, when that costs
+// a quarter as much, and at a reduced pace. journal/node-return.md has the measurements.
 
 const (
 	// sweepInterval separates the steps that free the cache entries of a moved span, each of which blocks the loop's lookups.
@@ -40,6 +45,7 @@ type loadPriority struct {
 	loadResumeTime time.Duration
 	// isLoadSuspended also ends the running jobs.
 	isLoadSuspended atomic.Bool
+	applyPace       raftgroup.ApplyPace
 }
 
 func (r *replica) handleLoadNotice(eventloop.Caller, *loadNotice) {
@@ -50,16 +56,40 @@ func (r *replica) handleLoadNotice(eventloop.Caller, *loadNotice) {
 // updateLoadPriority runs in each tick.
 func (r *replica) updateLoadPriority() {
 	r.isLoadSuspended.Store(r.hasSecondaryLoad() && r.loop.GetTime() < r.loadResumeTime)
-	if r.leader != nil && !r.store.IsWarm() && r.loop.GetActiveVersion() >= codec.Version6 {
+	r.applyPace = r.selectApplyPace()
+	r.group.SetApplyPace(r.applyPace)
+	if r.group.GetLeader() == r.loop.ID && !r.store.IsWarm() && r.loop.GetActiveVersion() >= codec.Version6 {
 		for _, node := range r.group.ListOtherVoterNodes() {
 			r.loop.NotifyOverPath(node, &loadNotice{wire.Target{Shard: r.group.Shard}})
 		}
 	}
 }
 
+func (r *replica) selectApplyPace() raftgroup.ApplyPace {
+	switch {
+	case r.isLoadSuspended.Load():
+		return raftgroup.ApplyPaceSuspended
+	case !r.group.IsCatchingUp() || !r.shouldYieldCores():
+		return raftgroup.ApplyPaceFull
+	case r.store.IsWarm():
+		return raftgroup.ApplyPaceReduced
+	}
+	return raftgroup.ApplyPaceSuspended
+}
+
+// isFollowing reports whether another replica leads.
+func (r *replica) isFollowing() bool {
+	return r.group.GetLeader() != 0 && r.group.GetLeader() != r.loop.ID
+}
+
+func (r *replica) shouldYieldCores() bool {
+	isContended := r.service.options.IsCPUContended
+	return r.isFollowing() && isContended != nil && isContended()
+}
+
 // hasSecondaryLoad reports whether r is cold, has yielded to a leader, and still has another replica as its leader.
 func (r *replica) hasSecondaryLoad() bool {
-	return r.loadResumeTime != 0 && r.leader == nil && r.group.GetLeader() != 0 && !r.store.IsWarm()
+	return r.loadResumeTime != 0 && r.isFollowing() && !r.store.IsWarm()
 }
 
 // getLoadConcurrency returns the number of the node's jobs from which r starts no further one.
@@ -67,9 +97,9 @@ func (r *replica) getLoadConcurrency() int {
 	const followerDivisor = 4
 	concurrency := cmp.Or(r.service.options.LoadConcurrency, 1)
 	switch {
-	case r.hasSecondaryLoad(), r.store.IsWarm():
+	case r.hasSecondaryLoad(), r.store.IsWarm(), r.shouldYieldCores():
 		return 1
-	case r.leader == nil && r.group.GetLeader() != 0:
+	case r.isFollowing():
 		return (concurrency + followerDivisor - 1) / followerDivisor
 	}
 	return concurrency
@@ -83,7 +113,7 @@ type cacheLoader struct {
 	// turn selects the group that is asked for the next step.
 	turn   int
 	isWarm bool
-	// startTime is when isWarm last became false.
+	// startTime is that of the current load, or zero.
 	startTime time.Duration
 }
 
@@ -93,17 +123,17 @@ func (s *Service) IsWarm() bool { return s.loader.isWarm }
 
 func (l *cacheLoader) startSteps() {
 	s := l.service
-	groups, wasWarm := s.host.ListGroups(), l.isWarm
-	l.isWarm = true
-	for _, group := range groups {
-		if r := s.findReplica(group.Shard); r != nil && !r.store.IsWarm() {
-			l.isWarm = false
-		}
-	}
-	if wasWarm && !l.isWarm {
-		l.startTime = s.loop.GetTime()
-	} else if !wasWarm && l.isWarm && l.startTime != 0 {
+	groups := s.host.ListGroups()
+	isLoading := slices.ContainsFunc(groups, func(group *raftgroup.Group) bool {
+		r := s.findReplica(group.Shard)
+		return r != nil && !r.store.IsWarm()
+	})
+	l.isWarm = !isLoading && s.host.GetDisk() != 0 // The replicas of an unverified disk are not visible yet.
+	if isLoading {
+		l.startTime = cmp.Or(l.startTime, s.loop.GetTime())
+	} else if l.startTime != 0 {
 		s.loop.Logger.Info("loaded the cache", "duration", s.loop.GetTime()-l.startTime)
+		l.startTime = 0
 	}
 	for idleCount := 0; idleCount < len(groups) && l.runningCount < cmp.Or(s.options.LoadConcurrency, 1); l.turn++ {
 		if r := s.findReplica(groups[l.turn%len(groups)].Shard); r != nil && l.startStep(r) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -83,6 +84,11 @@ func TestFollowersLoadAfterTheirLeaderAndRefuseMissesUntilThen(t *testing.T) {
 	require.Equal(t, wire.StatusBusy, c.callNode(c.followers[0], scan).GetHeader().Status)
 	require.Equal(t, wire.StatusOK, c.callNode(c.leader, scan).GetHeader().Status)
 
+	require.Equal(t, wire.StatusBusy, c.openFeed(c.followers[0], 1))
+	revision := c.putKey()
+	c.RunFor(time.Second)
+	require.Less(t, c.followers[0].service.findReplica(testShard).state.LastRevision, revision)
+
 	require.NoError(t, leaderStep())
 	c.waitUntil("both followers are warm", func() bool { return c.countWarmFollowers() == 2 })
 	require.Equal(t, wire.ReplicaReadOK, readKey(c.followers[0]))
@@ -97,4 +103,48 @@ func TestFollowersResumeTheirLoadsWithoutTheirLeader(t *testing.T) {
 func TestLeaderSendsNoLoadNoticeBeforeVersion6(t *testing.T) {
 	c, _ := restartWithColdLeader(t, codec.Version5)
 	require.Equal(t, 2, c.countWarmFollowers())
+}
+
+func TestFollowerWithContendedCoresLoadsItsCacheBeforeItAppliesABacklog(t *testing.T) {
+	c := startCluster(t)
+	c.putKey()
+	c.RunFor(time.Second)
+	firstSteps := map[domain.NodeID]func() error{}
+	c.onOpen = func(r *replica) { firstSteps[r.loop.ID] = r.store.TakeCacheStep() }
+	c.restartNodes()
+	require.NoError(t, firstSteps[c.leader.Loop.ID]())
+	contended, uncontended := c.followers[0], c.followers[1]
+	contended.service.options.IsCPUContended = func() bool { return true }
+	require.Equal(t, wire.StatusOK, c.openFeed(contended, 1))
+	contended.Pause(time.Second)
+	var revision domain.Revision
+	for range 100 {
+		revision = c.putKey()
+	}
+	contended.Loop.Tuning.Replication.BatchBytes, contended.WorkStallRate = 1, 1
+	c.RunFor(1500 * time.Millisecond)
+	contended.WorkStallRate = 0
+	contended.ResumeWork()
+	c.RunFor(time.Second)
+	require.Equal(t, revision, uncontended.service.findReplica(testShard).state.LastRevision)
+	require.Less(t, contended.service.findReplica(testShard).state.LastRevision, revision)
+	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
+
+	require.NoError(t, firstSteps[contended.Loop.ID]())
+	c.waitUntil("the follower has applied its backlog", func() bool { return contended.service.findReplica(testShard).state.LastRevision == revision })
+}
+
+func TestNodeIsColdWhileItOpensItsReplicas(t *testing.T) {
+	c := startCluster(t)
+	c.putKey()
+	node := c.followers[0]
+	node.Crash()
+	node.Node, node.disk = c.StartNode(node.Loop.ID), node.disk.CrashClone(vfs.CrashCloneCfg{})
+	node.WorkStallRate = 1
+	node.Run(func() { c.startService(node) })
+	c.RunFor(time.Second)
+	require.False(t, node.service.IsWarm())
+	node.WorkStallRate = 0
+	node.ResumeWork()
+	c.waitUntil("the node is warm", node.service.IsWarm)
 }

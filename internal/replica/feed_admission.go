@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 const (
@@ -25,7 +26,7 @@ type lagState struct {
 	// awaitedIndex was known to be committed at awaitedTime.
 	awaitedIndex uint64
 	awaitedTime  time.Duration
-	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
+	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag, or applies nothing.
 	isLagging bool
 	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
 	acceptanceEndTime time.Duration
@@ -54,7 +55,7 @@ func (r *replica) checkApplyLag(now time.Duration) {
 	if applied := r.group.GetAppliedIndex(); applied >= r.awaitedIndex {
 		r.awaitedIndex, r.awaitedTime = applied+r.group.GetUnappliedCount(), now
 	}
-	if r.isLagging = r.leader == nil && now-r.awaitedTime > maxApplyLag; r.isLagging {
+	if r.isLagging = r.leader == nil && (now-r.awaitedTime > maxApplyLag || r.applyPace == raftgroup.ApplyPaceSuspended); r.isLagging {
 		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
 	}
 }

@@ -2,20 +2,9 @@ package replica
 
 import "github.com/rovana-cloud/kshard/internal/base/wire"
 
-// getFeedWeight returns the number of the shard's feeds that f stands for. Active feeds are all on
-// the leader, unless it refuses optional ones. The others are then a sample of one replica.
-func (l *leader) getFeedWeight(f *feed) int {
-	switch {
-	case l.sendRate < l.loop.Tuning.Feeds.OptionalRate:
-		return 1
-	case f.isOptional:
-		return 0
-	}
-	return l.group.GetVoterCount()
-}
-
 // limitSendRate ends one feed if the replica's feeds carry too much, and those that their connection cannot carry.
 func (r *replica) limitSendRate() {
+	r.countFeedBytes(r.sentBytes)
 	r.sendRate = takeRate(&r.sentBytes, r.sendRate)
 	if r.sendRate > r.loop.Tuning.Feeds.ShedRate {
 		selected := r.selectFeedToShed()

@@ -14,13 +14,15 @@ const (
 	maxReportedReadCount = 1 << 18
 )
 
-// followerReads tells the leader about the reads that a follower has served since its last tick, so that the
-// shard's usage covers all replicas.
+// followerReads tells the leader about the reads and feeds that a follower has served since its last tick, so that
+// the shard's usage covers all replicas.
 type followerReads struct {
 	wire.Target
 	Count int
 	// Keys are those of the first reads, which stand for the others.
 	Keys []string
+	// FeedBytes is the size of the events sent to feeds. It is zero before format version 6.
+	FeedBytes int
 }
 
 // Code implements codec.Coder.
@@ -29,6 +31,9 @@ func (m *followerReads) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Shard)
 	codec.CodeInt(c, &m.Count)
 	codec.CodeList(c, &m.Keys, func(key *string, c *codec.Codec) { c.CodeString(key) })
+	if c.HasVersion(codec.Version6) {
+		codec.CodeInt(c, &m.FeedBytes)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -49,8 +54,17 @@ func (r *replica) countRead(key string, isRepeated bool) {
 	}
 }
 
+// countFeedBytes adds byteCount to the shard's usage.
+func (r *replica) countFeedBytes(byteCount int) {
+	if r.leader != nil {
+		r.leader.usage.feedBytes += byteCount
+	} else {
+		r.unreportedReads.FeedBytes += byteCount
+	}
+}
+
 func (r *replica) reportReads() {
-	if leader := r.group.GetLeader(); leader != 0 && r.unreportedReads.Count > 0 {
+	if leader := r.group.GetLeader(); leader != 0 && (r.unreportedReads.Count > 0 || r.unreportedReads.FeedBytes > 0) {
 		r.unreportedReads.Shard = r.group.Shard
 		r.loop.NotifyOverPath(leader, &r.unreportedReads)
 	}
@@ -58,6 +72,7 @@ func (r *replica) reportReads() {
 }
 
 func (l *leader) handleFollowerReads(_ eventloop.Caller, report *followerReads) {
+	l.usage.feedBytes += max(report.FeedBytes, 0)
 	for index := 0; len(report.Keys) > 0 && index < min(report.Count, maxReportedReadCount); index++ {
 		l.sampleUsage(report.Keys[index%len(report.Keys)], nil)
 	}

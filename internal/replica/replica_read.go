@@ -34,7 +34,7 @@ func (s *Service) handleReplicaReadRequest(caller eventloop.Caller, request *wir
 		c = &readResponder{loop: s.loop}
 		c.triggerReply = s.loop.NewTrigger(c.sendReply)
 	}
-	c.node, c.reply.ReplicaReadHeader, c.reply.IsCold = caller.Node, request.ReplicaReadHeader, !s.IsWarm()
+	c.node, c.reply.ReplicaReadHeader, c.reply.IsCold = caller.Node, request.ReplicaReadHeader, !s.IsWarm() || s.isCatchingUp
 	c.reply.Reads = slices.Grow(c.reply.Reads, min(len(request.Keys), maxReadsPerReply))
 	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {

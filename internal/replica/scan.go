@@ -110,7 +110,9 @@ type scanCallback func(reply wire.ShardReply, releaseSlot func())
 func (r *replica) newScanResponder(caller eventloop.Caller, hasPriority bool) scanCallback {
 	return func(reply wire.ShardReply, releaseSlot func()) {
 		*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+		startTime := r.loop.GetTime()
 		r.service.scanPacer.paceReply(wire.GetPageBytes(reply), hasPriority, func() {
+			r.service.scanTimes.Pacer.AddDuration(r.loop.GetTime() - startTime)
 			r.loop.Reply(caller, reply)
 			releaseSlot()
 		})
@@ -132,11 +134,13 @@ func (r *replica) admitScan(queued queuedScan, revision domain.Revision, done sc
 		}
 		var reply wire.ShardReply
 		var isIntact bool
+		startTime := r.loop.GetTime()
 		r.readInBackground(func() (err error) {
 			reply, err = scan()
 			isIntact = err == nil && r.applier.verifier.verifyReply(reply)
 			return err
 		}, func(isValid bool) {
+			r.service.scanTimes.Read.AddDuration(r.loop.GetTime() - startTime)
 			if !isValid || !isIntact {
 				reply = newRefusal(wire.StatusBusy)
 			}

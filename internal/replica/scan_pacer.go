@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -14,12 +12,12 @@ import (
 // own requests, so the replies to all of them would queue in the network, in front of the node's Raft messages.
 //
 // The node's round trips to the coordinators pass that queue too, and measure it. A node without a tick interval has no
-// traffic to protect, and no limit. journal/relist-storm.md has the measurements.
+// traffic to protect, and no limit. journal/relist-storm.md and journal/delay-limit.md have the measurements.
 type scanPacer struct {
 	loop      *eventloop.Loop
 	sequencer *sequencer.Client
 	// limit is in bytes per second.
-	limit *flowcontrol.AdaptiveLimit
+	limit *flowcontrol.DelayLimit
 	// bucket is charged all replies. Those with priority wait only for priorityBucket, which is charged no others.
 	bucket, priorityBucket flowcontrol.TokenBucket
 	// sendRate is that of the last period. The current one began at periodStart.
@@ -29,23 +27,14 @@ type scanPacer struct {
 
 	triggerProbe func()
 	isProbing    bool
-	// probes are those of the last probeWindow, and at least minProbeCount. The shortest is the sample, because only a
-	// standing queue delays them all. The waits for a busy CPU come in bursts.
-	probes []roundTripProbe
-}
-
-const probeWindow, minProbeCount = 100 * time.Millisecond, 3
-
-type roundTripProbe struct {
-	endTime, duration time.Duration
 }
 
 func newScanPacer(loop *eventloop.Loop, sequencerClient *sequencer.Client) *scanPacer {
 	const maxRate = 1 << 40
 	thresholds := loop.Tuning.Lists
-	p := &scanPacer{loop: loop, sequencer: sequencerClient, probes: make([]roundTripProbe, minProbeCount), limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
-		Min: thresholds.MinReplyRate, Initial: maxRate, Resting: maxRate, Max: maxRate, BackoffFactor: 0.8, GrowthFactor: 1.04,
-		ToleratedLatency: thresholds.ToleratedRoundTrip, MinSampleCount: 1, BriefCongestionCount: 3,
+	p := &scanPacer{loop: loop, sequencer: sequencerClient, limit: flowcontrol.NewDelayLimit(flowcontrol.DelayOptions{
+		Min: thresholds.MinReplyRate, Resting: maxRate, Max: maxRate, BackoffFactor: 0.7, GrowthFactor: 1.05,
+		MinToleratedDelay: thresholds.ToleratedQueueTime, MaxToleratedDelay: thresholds.ToleratedQueueTime, MinSampleCount: 1,
 	}, 1, loop.GetTime())}
 	p.triggerProbe = loop.NewTickTrigger(p.probeRoundTrip)
 	return p
@@ -96,10 +85,7 @@ func (p *scanPacer) probeRoundTrip() {
 	startTime := p.loop.GetTime()
 	p.sequencer.Allocate(0, func(sequencer.Range) {
 		now := p.loop.GetTime()
-		p.probes, p.isProbing = append(p.probes, roundTripProbe{now, now - startTime}), false
-		for len(p.probes) > minProbeCount && now-p.probes[0].endTime > probeWindow {
-			p.probes = p.probes[1:]
-		}
-		p.limit.AddSample(now, 0, slices.MinFunc(p.probes, func(a, b roundTripProbe) int { return cmp.Compare(a.duration, b.duration) }).duration)
+		p.isProbing = false
+		p.limit.AddSample(now, 0, now-startTime)
 	})
 }

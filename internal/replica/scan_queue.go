@@ -76,6 +76,7 @@ func (q *scanQueue) startScans() {
 	for q.freeSlots > 0 && q.waiting.GetLength() > 0 {
 		next, startTime := q.waiting.Pop(), loop.GetTime()
 		q.freeSlots--
+		q.service.scanTimes.Queue.AddDuration(startTime - next.arrivalTime)
 		next.run(startTime-next.arrivalTime < maxScanWait, func() {
 			// A pause of the process must not become a long delay of the flows that happened to run.
 			const maxExcess = 20 * time.Millisecond

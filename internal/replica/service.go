@@ -52,6 +52,8 @@ type Options struct {
 	// LoadConcurrency bounds the concurrent jobs that load Cache after a start, and LoadStepCount the steps of each. Zero
 	// means one.
 	LoadConcurrency, LoadStepCount int
+	// IsCPUContended, unless nil, reports whether other processes need the node's cores.
+	IsCPUContended func() bool
 	// BlockKeyCount is passed to the store. Zero selects its default.
 	BlockKeyCount int
 	// MoveChunkBytes bounds the scan step and the tail of each chunk of a move, and PageBytes each
@@ -75,6 +77,7 @@ type Service struct {
 	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes
+	scanTimes  ScanTimes
 	// listBufferBytes is the sum of the byteCount of listBuffers.
 	listBuffers     []*listBuffer
 	listBufferBytes int64
@@ -85,6 +88,8 @@ type Service struct {
 	misses        missQueue
 	// batchValueBytes is the size of the large values in the replies of the current batch of events.
 	batchValueBytes int
+	// isCatchingUp is true if that held for one of the replicas in the last tick.
+	isCatchingUp bool
 }
 
 // NewService registers the shard protocol's handlers on loop.
@@ -127,9 +132,11 @@ func NewService(loop *eventloop.Loop, host *rafthost.Host, view *cluster.View, s
 		if s.requests.updateRate(); s.requests.isBusy() {
 			sequencerClient.RefreshTickInterval()
 		}
+		s.isCatchingUp = false
 		for _, group := range host.ListGroups() {
 			if r := s.findReplica(group.Shard); r != nil {
 				r.tick()
+				s.isCatchingUp = s.isCatchingUp || group.IsCatchingUp()
 			}
 		}
 	})

@@ -11,6 +11,7 @@ import (
 // Statistics are the gauges of a Service.
 type Statistics struct {
 	Rounds          RoundTimes
+	Scans           ScanTimes
 	QueuedScanCount int
 	// BacklogBytes is the size of the writes that the leaders have accepted and not applied.
 	BacklogBytes int64
@@ -22,6 +23,11 @@ type Statistics struct {
 // the replication and application of the round's entries.
 type RoundTimes struct {
 	Queue, Allocation, Commit measure.Histogram
+}
+
+// ScanTimes are the durations of the stages of scans and history reads: the wait for a slot, the read, and the pacer's delay.
+type ScanTimes struct {
+	Queue, Read, Pacer measure.Histogram
 }
 
 // ShardStatistics describe one replica.
@@ -47,7 +53,7 @@ type ShardStatistics struct {
 // GetStatistics returns the current gauges.
 func (s *Service) GetStatistics() (statistics Statistics) {
 	statistics.Rounds, statistics.Cache = s.roundTimes, s.options.Cache.GetStatistics()
-	statistics.QueuedScanCount = s.scans.waiting.GetLength()
+	statistics.Scans, statistics.QueuedScanCount = s.scanTimes, s.scans.waiting.GetLength()
 	for _, group := range s.host.ListGroups() {
 		if r := s.findReplica(group.Shard); r != nil {
 			statistics.Replicas = append(statistics.Replicas, r.getStatistics())

@@ -18,17 +18,35 @@ type usageSampler struct {
 	// The current window began at startTime, when the group's apply duration was startApplyDuration.
 	startTime, startApplyDuration time.Duration
 	current, finished             wire.UsageReply
+	// feedBytes is what all replicas have sent to feeds in the current window. The FeedBytes of its samples are only weights.
+	feedBytes int
 }
 
 func (u *usageSampler) startWindow(now, applyDuration time.Duration) {
-	u.current, u.startTime, u.startApplyDuration = wire.UsageReply{}, now, applyDuration
+	u.current, u.startTime, u.startApplyDuration, u.feedBytes = wire.UsageReply{}, now, applyDuration, 0
 }
 
 func (u *usageSampler) finishWindow(now, applyDuration time.Duration) {
 	if now-u.startTime >= usageWindow {
+		u.attributeFeedBytes()
 		u.finished = u.current
 		u.finished.Window, u.finished.ApplyDuration = now-u.startTime, applyDuration-u.startApplyDuration
 		u.startWindow(now, applyDuration)
+	}
+}
+
+// attributeFeedBytes scales the FeedBytes of the current samples, so that all requests together have feedBytes.
+func (u *usageSampler) attributeFeedBytes() {
+	samples, totalWeight := u.current.Samples, 0.0
+	for _, sample := range samples {
+		totalWeight += float64(sample.FeedBytes)
+	}
+	if totalWeight == 0 {
+		return
+	}
+	sampledBytes := float64(u.feedBytes) * float64(len(samples)) / float64(u.current.ReadCount+u.current.WriteCount)
+	for index := range samples {
+		samples[index].FeedBytes = int64(sampledBytes * float64(samples[index].FeedBytes) / totalWeight)
 	}
 }
 
@@ -54,8 +72,9 @@ func (l *leader) sampleUsage(key string, write *wire.Write) {
 	}
 	sample := wire.RequestSample{Key: strings.Clone(key), IsWrite: write != nil}
 	if write != nil {
-		// An event holds two values.
-		l.visitFeeds(key, func(f *feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.getFeedWeight(f)) })
+		// The leader's feeds stand for those of all replicas. If it has none, all writes weigh the same.
+		sample.FeedBytes = 1
+		l.visitFeeds(key, func(*feed) { sample.FeedBytes += int64(len(write.Value)) })
 	}
 	window.Samples[index] = sample
 }

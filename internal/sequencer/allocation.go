@@ -34,6 +34,8 @@ type allocation struct {
 	minBound              domain.Revision
 	readTypes             []ShardType
 
+	// isPrompt marks a call of ReadPromptly in a busy cluster.
+	isPrompt  bool
 	startTime time.Duration
 	// maxResendDelay, if it is higher, replaces the constant of that name.
 	resendDelay, maxResendDelay time.Duration
@@ -77,7 +79,9 @@ func (t *replySet) recordReply(index int, counter domain.Revision, isOffer bool)
 	}
 }
 
-func (a *allocation) isBusy() bool { return a.count+int64(len(a.readKeys)) >= minBusyCount }
+func (a *allocation) isBusy() bool {
+	return a.isPrompt || a.count+int64(len(a.readKeys)) >= minBusyCount
+}
 
 // findCandidate returns the K-th lowest offer, or zero with fewer than K offers. Unless the store is
 // busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters

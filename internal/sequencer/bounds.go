@@ -49,16 +49,25 @@ type boundRead struct {
 	done  func(current domain.Revision, bounds []domain.Revision)
 }
 
+// maxBoundReadCount bounds the requests that a client has open, and repeats, while the members are slow. Further calls share a later one.
+const maxBoundReadCount = 4
+
 func (c *Client) startBoundRead() {
+	if len(c.boundReads) == 0 || c.boundReadCount >= maxBoundReadCount {
+		return
+	}
 	for _, earlier := range c.active {
 		c.shortenHedgeDelay(earlier)
 	}
+	c.boundReadCount++
 	a, reads := &allocation{floor: c.knownRevision}, c.boundReads
 	c.boundReads = nil
 	for _, read := range reads {
 		a.readKeys, a.readTypes = append(a.readKeys, read.keys...), append(a.readTypes, read.types...)
 	}
 	a.waiters = []waiter{{done: func(result Range) {
+		c.boundReadCount--
+		c.triggerBoundRead()
 		bounds := a.selectBounds(result.Last)
 		c.advanceToBound(result.Last, min(slices.Max(bounds), slices.Max(a.counters[:])))
 		keyBounds, typeBounds := bounds[:len(a.readKeys)], bounds[len(a.readKeys):]

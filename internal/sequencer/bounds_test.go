@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestKeyHashIsStable(t *testing.T) {
@@ -56,6 +57,27 @@ func (c *testCluster) readBound(node *testNode, key KeyHash) (current, bound dom
 	})
 	c.waitUntil(func() bool { return current != 0 })
 	return current, bound
+}
+
+func TestReadsOfSlowMembersShareFewRequests(t *testing.T) {
+	const readCount = 100
+	c, node := startClusterWithBounds(t)
+	allocations, answeredCount := map[uint64]bool{}, 0
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if request, ok := message.(*allocateRequest); ok {
+			allocations[request.Allocation] = true
+		}
+		return false
+	}
+	for range readCount {
+		node.Run(func() {
+			node.client.ReadBounds([]KeyHash{1}, func(domain.Revision, []domain.Revision) { answeredCount++ })
+		})
+		c.RunFor(10 * time.Millisecond)
+	}
+	require.Len(t, allocations, maxBoundReadCount)
+	c.Filter = nil
+	c.waitUntil(func() bool { return answeredCount == readCount })
 }
 
 func TestReaderAdvancesTheStorePastARestartedMember(t *testing.T) {

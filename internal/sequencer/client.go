@@ -69,8 +69,9 @@ type Client struct {
 	triggerStart, triggerStartInTick func()
 	isDue                            bool
 	tick                             tickController
-	// boundReads wait for triggerBoundRead.
+	// boundReads wait for triggerBoundRead. boundReadCount is the number of active allocations for earlier ones.
 	boundReads       []boundRead
+	boundReadCount   int
 	triggerBoundRead func()
 	// collecting is the shared allocation that lacks its choice or a majority of offers, or nil.
 	collecting *allocation
@@ -136,9 +137,6 @@ func (c *Client) Allocate(count int, done func(Range)) {
 	}
 	c.triggerStartInTick()
 }
-
-// StartAllocation sends the waiting calls of Allocate before the next tick.
-func (c *Client) StartAllocation() { c.triggerStart() }
 
 // AllocateAsLeader is Allocate for the leader of a shard, which must use no other way to allocate
 // the revisions of its log. Trust interprets the result.
@@ -379,6 +377,9 @@ func (c *Client) completeAllocation(a *allocation, last domain.Revision, atteste
 	c.knownRevision = max(c.knownRevision, last)
 	duration := c.loop.GetTime() - a.startTime
 	c.durations.AddDuration(duration)
+	if a.id == 0 {
+		duration /= 2 // It has passed a relay.
+	}
 	c.tick.recordAllocation(a.count+int64(len(a.readKeys)), duration)
 	c.allowNextAllocation(a)
 	end := last - domain.Revision(a.count)*stride

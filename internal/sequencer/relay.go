@@ -20,7 +20,7 @@ const (
 	// relayTimeout is how long a client waits before it allocates directly and changes its relay.
 	relayTimeout = 40 * time.Millisecond
 	// A direct allocation costs the members several times the packets of a relayed one. While a majority
-	// of them is slow, the timeout is therefore this multiple of their latency; see journal/congestion.md.
+	// of them is slow, the timeout is therefore this multiple of their latency, or of a stretched tick; see journal/congestion.md.
 	relayTimeoutFactor = 4
 )
 
@@ -96,18 +96,28 @@ func (c *Client) GetRelay() domain.NodeID {
 	return c.members[c.getRelayIndex()]
 }
 
-// changeRelay takes a random step, which spreads the clients of a failed relay over all others.
-func (c *Client) changeRelay() { c.relayOffset += 1 + c.loop.Random.IntN(max(len(c.members)-1, 1)) }
+// isUsableRelay reports whether the member at index is neither slow nor silent.
+func (c *Client) isUsableRelay(index int) bool {
+	return !c.slowMembers.hasMember(index) && !c.loop.GetPath(c.members[index]).IsSilent()
+}
+
+// changeRelay takes a random step, which spreads the clients of a failed relay over all others. It prefers the usable ones.
+func (c *Client) changeRelay() {
+	current := c.getRelayIndex()
+	steps := c.loop.Random.Perm(max(len(c.members)-1, 1))
+	usable := slices.IndexFunc(steps, func(step int) bool { return c.isUsableRelay((current + 1 + step) % len(c.members)) })
+	c.relayOffset += 1 + steps[max(usable, 0)]
+}
 
 // relayAllocation sends a to the relay, and reports whether the client has one.
 func (c *Client) relayAllocation(a *allocation) bool {
 	if !c.hasRelay() {
 		return false
 	}
-	if c.slowMembers.hasMember(c.getRelayIndex()) {
+	if !c.isUsableRelay(c.getRelayIndex()) {
 		c.changeRelay()
 	}
-	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.quorumLatency)
+	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*max(c.quorumLatency, c.tick.stretch.minInterval))
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(c.GetRelay(), request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {

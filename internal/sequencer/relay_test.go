@@ -49,6 +49,22 @@ func TestSilentRelayDelaysOnlyOneAllocation(t *testing.T) {
 	require.Equal(t, 1, delayedCount)
 }
 
+func TestClientLeavesALostRelayForAMemberThatAnswers(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(t, seed, 6)
+		c.enableRelays()
+		c.startMembers(1, 2, 3, 4, 5, 6)
+		node := c.startNode(12, 0) // Its relay is the first member.
+		c.allocateRevisions(node, 1)
+		for _, id := range []domain.NodeID{1, 4} {
+			c.nodes[id].Pause(time.Hour)
+			node.Run(func() { node.Loop.DeliverDisconnect(id) })
+		}
+		_, latency := c.allocateRevisions(node, 1)
+		require.Less(t, latency, relayTimeout, "seed %d", seed)
+	}
+}
+
 func TestClientKeepsItsRelayWhileAllMembersAreSlow(t *testing.T) {
 	const allocationCount = 50
 	c := newTestCluster(t, 1, 3)
@@ -83,5 +99,5 @@ func TestClientBehindARelayTakesItsTickFromTheLoadOfAllClients(t *testing.T) {
 		c.allocateRevisions(busy, 1000)
 		c.allocateRevisions(quiet, 1)
 	}
-	require.Equal(t, quiet.Loop.Tuning.Tick.BusyInterval, quiet.Loop.GetTickInterval())
+	require.Equal(t, 2*quiet.Loop.Tuning.Tick.BusyInterval, quiet.Loop.GetTickInterval(), "the load exceeds MinSkippingRate")
 }

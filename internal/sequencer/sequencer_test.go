@@ -336,7 +336,9 @@ func TestTickIntervalFollowsTheConcurrency(t *testing.T) {
 	require.Zero(t, allocateFor(time.Second, 1))
 	node.Pause(300 * time.Millisecond)
 	require.Zero(t, allocateFor(time.Second, 1))
-	require.Equal(t, node.Loop.Tuning.Tick.BusyInterval, allocateFor(time.Second, 1000))
+	busyInterval := 2 * node.Loop.Tuning.Tick.BusyInterval // The load exceeds MinSkippingRate.
+	require.Equal(t, busyInterval, allocateFor(loadWindow/2, 1000), "after a step in the load")
+	require.Equal(t, busyInterval, allocateFor(time.Second, 1000))
 	c.RunFor(tickLifetime)
 	require.Zero(t, node.Loop.GetTickInterval())
 	require.Zero(t, allocateFor(time.Second, 1))

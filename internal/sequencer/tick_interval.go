@@ -15,6 +15,9 @@ const (
 	loadWindow = 50 * time.Millisecond
 	// smoothingTime keeps the interval from oscillating under clients whose rate falls as it rises.
 	smoothingTime = 3 * loadWindow
+	// An interval rises without smoothing once the load needs BusyInterval, if it is below 1/stepDivisor of that.
+	// Such a load collects a backlog for as long as it is not batched.
+	stepDivisor = 4
 	// tickLifetime is how long an interval lasts without a completed allocation.
 	tickLifetime = time.Second
 	// tickResolution makes nodes with similar measurements choose the same interval.
@@ -48,8 +51,8 @@ type loadMeter struct {
 	clients        map[domain.NodeID]struct{}
 }
 
-// addOperations reports whether it has started a new window, and updated last.
-func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count int64) (isUpdated bool) {
+// addOperations reports whether it has started a new window.
+func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count int64) (isNewWindow bool) {
 	if m.clients == nil {
 		m.clients = map[domain.NodeID]struct{}{}
 	}
@@ -59,6 +62,8 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 	}
 	elapsed := now - m.windowStart
 	if elapsed < loadWindow {
+		// A step in the load shows as soon as this window has more operations than the previous one.
+		m.last.OperationRate = max(m.last.OperationRate, m.operationCount*int64(time.Second/loadWindow))
 		return false
 	}
 	m.last = load{OperationRate: int64(float64(m.operationCount) / elapsed.Seconds()), ClientCount: int64(len(m.clients))}
@@ -71,13 +76,15 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 // each adds at most one operation per round trip. A node without a gateway multiplies interval by storageFactor.
 //
 // Each tick costs a storage node an allocation, a log sync and their wake-ups, however few writes it has. With many
-// such nodes, they therefore use every second tick of the gateways, which delays no read. See journal/many-shards.md.
+// such nodes, or at a rate that makes cores scarce, they therefore use every second tick of the gateways, which delays
+// no read. See journal/many-shards.md and journal/storage-cpu.md.
 func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration, leadingNodeCount int) (interval time.Duration, storageFactor int) {
 	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
 	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
 	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), thresholds.MaxInterval)
 	storageFactor = 1
-	if leadingNodeCount >= thresholds.MinLeadingNodeCount && 2*limit.Round(tickResolution) <= thresholds.MaxStorageInterval {
+	skipsTicks := leadingNodeCount >= thresholds.MinLeadingNodeCount || measured.OperationRate >= thresholds.MinSkippingRate
+	if skipsTicks && 2*limit.Round(tickResolution) <= thresholds.MaxStorageInterval {
 		storageLimit := min(time.Duration(leadingNodeCount)*thresholds.IntervalPerLeadingNode, thresholds.MaxStorageInterval)
 		limit, storageFactor = min(max(limit, storageLimit/2), thresholds.MaxInterval), 2
 	}
@@ -96,9 +103,10 @@ type tickController struct {
 	expiryTimer                 *eventloop.Timer
 	// interval is the moving average, as of updateTime.
 	interval, updateTime time.Duration
+	stretch              tickStretch
 	// leadingNodeCount estimates the nodes that lead a shard with keys.
-	leadingNodeCount int
-	isGateway        bool
+	leadingNodeCount      int
+	isGateway, isDiskless bool
 }
 
 func (t *tickController) followState(state *cluster.State) {
@@ -112,6 +120,7 @@ func (t *tickController) followState(state *cluster.State) {
 		}
 		if node.ID == t.loop.ID {
 			t.isGateway = node.HasRole(cluster.RoleGateway)
+			t.isDiskless = t.isGateway && len(node.Roles) == 1
 		}
 	}
 	t.leadingNodeCount = min(len(shards), storageNodeCount)
@@ -134,8 +143,21 @@ func (t *tickController) recordAllocation(operationCount int64, roundTrip time.D
 		factor = 1
 	}
 	weight := min(float64(now-t.updateTime)/float64(smoothingTime), 1)
+	if busyInterval := t.loop.Tuning.Tick.BusyInterval; target >= busyInterval && t.interval < busyInterval/stepDivisor {
+		weight = 1
+	}
 	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
-	t.loop.SetTickInterval(time.Duration(factor) * t.interval.Round(tickResolution))
+	maxInterval := maxStretchedStorageInterval
+	if t.isDiskless {
+		maxInterval = maxStretchedGatewayInterval
+	}
+	maxInterval = min(maxInterval, time.Duration(measured.ClientCount)*maxStretchPerClient)
+	t.stretch.addRoundTrip(now, roundTrip, t.loop.GetTickInterval(), maxInterval)
+	interval := time.Duration(factor) * t.interval.Round(tickResolution)
+	if interval > 0 {
+		interval = max(interval, t.stretch.minInterval.Round(tickResolution))
+	}
+	t.loop.SetTickInterval(interval)
 }
 
 // RefreshTickInterval asks the members for their load, unless a recent allocation has. A node that is busy

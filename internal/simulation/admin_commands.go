@@ -37,6 +37,7 @@ func addOrRemoveShard(s *simulation, task *eventloop.Task) {
 	case slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining }):
 	case len(state.Shards[1:]) < 3:
 		request := admin.AddShardRequest{Token: s.random.Uint64()}
+		s.clients.shardTokens = append(s.clients.shardTokens, request.Token)
 		if nodes := listIDs(s.listMachines(cluster.RoleStorage)); s.drawChance(0.5) {
 			s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 			request.Nodes = nodes[:s.replicaCount]

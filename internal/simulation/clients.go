@@ -71,10 +71,10 @@ type clients struct {
 	// isCheckingRecovery pauses the operator, so that majorities stay where they are. It also pauses the
 	// compactor and limits clients to idle gateways, since both would outpace any slow link.
 	isCheckingRecovery bool
-	// repeatedCheckCount also limits clients to idle gateways. It counts the repeated puts of checkWritable.
-	repeatedCheckCount int
 	// hasAdminCommand is true during a command of runAdminCommands, which may consist of several calls.
 	hasAdminCommand bool
+	// shardTokens holds the admin.AddShardRequest.Token of each call so far.
+	shardTokens []uint64
 }
 
 func (c *clients) startClients() {
@@ -113,7 +113,7 @@ func (c *clients) scheduleRequestsInSpan(span keyspace.Span) {
 func (c *clients) scheduleRequest(key string) {
 	c.world.Schedule(c.drawSkewedDuration(8*c.world.MaxLatency), func() {
 		p := c.drawProcess(cluster.RoleGateway)
-		if p == nil || p.requestCount >= maxOpenRequestCount || c.isStopping || ((c.isCheckingRecovery || c.repeatedCheckCount > 0) && p.requestCount > 0) {
+		if p == nil || p.requestCount >= maxOpenRequestCount || c.isStopping || (c.isCheckingRecovery && p.requestCount > 0) {
 			return
 		}
 		// A request that directly follows an answer is the most likely to show a stale state.
@@ -212,6 +212,9 @@ func (c *clients) sendWrite(p *process, write wire.Write, done func(*wire.WriteR
 			}
 			if err == nil {
 				c.recordWriteReply(record, write, reply)
+				if reply.Succeeded && write.Mutation == wire.MutationPut {
+					p.putStartTimes[write.Key] = max(p.putStartTimes[write.Key], startTime)
+				}
 			} else if errors.Is(err, gateway.ErrNoSpace) {
 				c.history.RemoveWrite(record)
 			}
@@ -271,7 +274,7 @@ func (c *clients) drawPastRevision() domain.Revision {
 func (c *clients) drawList() gateway.ListRequest {
 	request := gateway.ListRequest{
 		Client: gateway.ClientID(c.random.IntN(3)), Span: drawElement(c.random, querySpans...), Limit: drawElement[int64](c.random, 0, 2, 3, 5),
-		IsKeysOnly: c.drawChance(0.1), IsCountOnly: c.drawChance(0.1), IsStream: c.drawChance(0.3), Hint: c.drawHint(),
+		IsKeysOnly: c.drawChance(0.1), IsCountOnly: c.drawChance(0.1), IsStream: c.drawChance(0.3), Hint: c.drawHint(), AllowsLateHeader: true,
 	}
 	if c.drawChance(0.25) {
 		request.Revision = c.drawPastRevision()

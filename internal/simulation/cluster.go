@@ -70,6 +70,8 @@ type process struct {
 	bootRecord world.BootRecord
 	// requestCount is the number of client requests that await an answer.
 	requestCount int
+	// putStartTimes holds the latest start of a successful put of each key through this gateway.
+	putStartTimes map[string]time.Duration
 	// beforeFileOperation, if set, runs before each file operation of the log.
 	beforeFileOperation func(errorfs.OpKind)
 }
@@ -141,6 +143,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Gateway.ListMemoryBytes, options.Gateway.ScanConcurrency = s.listMemoryBytes, s.scanConcurrency
 	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
+	options.Shard.IsCPUContended = func() bool { return s.world.GetTime()%(4*time.Second) < 3*time.Second }
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
 	options.Replication.ScrubInterval, options.Replication.WriteBuffers = scrubInterval, engine.NewPool(world.MemTableBytes)
 	if s.hasProductionScrub {
@@ -157,7 +160,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			continue
 		}
 		s.logger.Debug("starting", "node", m.ID)
-		p := &process{runner: s.world.StartNode(m.ID), bootRecord: m.bootRecord}
+		p := &process{runner: s.world.StartNode(m.ID), bootRecord: m.bootRecord, putStartTimes: map[string]time.Duration{}}
 		p.runner.Loop.Tuning = s.tuning
 		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
 		p.runner.Run(func() {

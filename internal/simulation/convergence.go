@@ -117,14 +117,19 @@ func checkAllKeysWritable(s *simulation, task *eventloop.Task) {
 	})
 }
 
+// countOvertakenChecks is the number of calls of checkWritable that a client's put has satisfied.
+const countOvertakenChecks = "checks overtaken by a client"
+
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
-// retry may find its history discarded, so it gets three puts. With a window below that of production, the clients
-// yield to the last two, because they can overload it, and a gateway then refuses its oldest requests.
+// retry may find its history discarded, so it gets three puts. The clients can overload a window or a backlog below that
+// of production, and a gateway then serves its newest requests first. A client's later put of key through p then counts too.
 func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
 	if !s.isStopping || s.clients.isCompacting {
 		attemptCount = 3
 	}
+	production, startTime := tuning.NewDefault(), s.world.GetTime()
+	mayBeOverloaded := s.tuning.ShardClient != production.ShardClient || s.tuning.LargeValues != production.LargeValues
 	for ; attemptCount > 0 && err != nil; attemptCount-- {
 		// A gateway refuses a put for a shard that is down. The put gets the time for which it would otherwise wait.
 		deadline, putCount := s.world.GetTime()+shardclient.RequestTimeout, 0
@@ -141,9 +146,9 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 		if err == nil && putCount > 1 && s.world.GetTime() > deadline {
 			err = fmt.Errorf("a refused put succeeded only after RequestTimeout (%v)", shardclient.RequestTimeout)
 		}
-		if s.tuning.ShardClient != tuning.NewDefault().ShardClient {
-			s.clients.repeatedCheckCount++
-			defer func() { s.clients.repeatedCheckCount-- }()
+		if mayBeOverloaded && errors.Is(err, gateway.ErrUnavailable) && !errors.Is(err, gateway.ErrShardDown) && p.putStartTimes[key] > startTime {
+			s.result.Counts[countOvertakenChecks]++
+			return
 		}
 	}
 	if err != nil {

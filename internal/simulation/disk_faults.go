@@ -142,10 +142,11 @@ func checkRecoveryWithDeadNode(s *simulation, task *eventloop.Task, crashAllNode
 	if !isRepaired(s) || dead.HasRole(cluster.RoleGateway) {
 		return false
 	}
+	hadSixWitnesses := hasSixWitnesses(s)
 	crashAllNodes()
 	s.restartMachines(excludeMachines(s.machines, dead)...)
 	defer s.restartMachines(dead)
-	acceptUnprovenDisks(s, task, dead)
+	acceptUnprovenDisks(s, task, hadSixWitnesses, dead)
 	checkAllKeysWritable(s, task)
 	return true
 }

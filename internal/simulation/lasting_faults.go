@@ -37,7 +37,7 @@ func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 	s.clients.isCheckingRecovery = true
 	defer func() { s.clients.isCheckingRecovery = false }()
 	hasSlowCore := s.drawChance(0.25)
-	if !s.pollUntil(task, healthTimeout, func() bool { return isHealthy(s) }) || hasSlowCore && !waitUntilReplicasHaveCaughtUp(s, task) {
+	if !s.pollUntil(task, healthTimeout, func() bool { return isHealthy(s) }) || hasSlowCore && (!waitUntilBacklogsHaveDrained(s, task) || !waitUntilReplicasHaveCaughtUp(s, task)) {
 		return false
 	}
 	waitUntilDisksHaveSpace(s, task)
@@ -47,6 +47,14 @@ func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
 		s.sealEpoch()
 	}
 	return checkRecovery(s, task, drawLinkPattern(s, hasSlowCore))
+}
+
+// waitUntilBacklogsHaveDrained waits until each gateway has at most a client's and the operator's request, unless the memory limits are those of production.
+// A log entry otherwise returns one previous value, so each write of a hot key would take a round of the slow core. The result is false after healthTimeout.
+func waitUntilBacklogsHaveDrained(s *simulation, task *eventloop.Task) bool {
+	production, hasBacklog := tuning.NewDefault(), func(m *machine) bool { return m.process == nil || m.process.requestCount > 2 }
+	return s.tuning.LargeValues == production.LargeValues && s.tuning.Replication == production.Replication ||
+		s.pollUntil(task, healthTimeout, func() bool { return !slices.ContainsFunc(s.listMachines(cluster.RoleGateway), hasBacklog) })
 }
 
 // waitUntilReplicasHaveCaughtUp waits until each replica has applied all that its group has applied now. Over a slow link,

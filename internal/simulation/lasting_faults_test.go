@@ -32,6 +32,20 @@ func TestRecoveryUnderLastingLinkFaults(t *testing.T) {
 	assert.Positive(t, recoveryCount)
 }
 
+func TestFifthCoordinatorCountsTowardTheCoreOnceItIsAWitness(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.lateCoordinatorCount = 2
+	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		pattern := &linkPattern{core: excludeMachines(c.machines, c.coordinators[:2]...)}
+		c.waitUntil(task, "the fifth coordinator to vote", func() bool { return pattern.hasMajority(c.simulation, c.getState().Shards[0]) })
+		assert.Len(t, c.getState().ListWitnessCoordinators(), 4)
+		assert.False(t, pattern.hasAllMajorities(c.simulation))
+		c.waitUntil(task, "the fifth coordinator to attest", func() bool { return pattern.hasAllMajorities(c.simulation) })
+		pattern.undoes = []func(){c.network.partitionMachines(c.coordinators[:2], pattern.core)}
+		assert.True(t, checkRecovery(c.simulation, task, pattern))
+	})
+}
+
 // topology is a cluster with three machines of each role.
 type topology struct {
 	*simulation

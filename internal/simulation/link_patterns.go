@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 const (
@@ -45,8 +47,28 @@ func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
 	return 2*len(outsiders) < voterCount
 }
 
+// hasWitnessMajority uses the newest view among the core's coordinators. A new coordinator votes in the catalog before it
+// is a witness, and attests only after its first merge. Until then, status forbids the stop of any coordinator.
+func (p *linkPattern) hasWitnessMajority() bool {
+	newest := &cluster.State{}
+	var attesters []domain.NodeID
+	for _, m := range p.core {
+		if m.process == nil || !m.HasRole(cluster.RoleCoordinator) {
+			continue
+		}
+		if state := m.process.View.GetState(); state.Version > newest.Version {
+			newest = state
+		}
+		if m.process.Host.GetWitness().GetState() != witness.StateNew {
+			attesters = append(attesters, m.ID)
+		}
+	}
+	witnesses := newest.ListWitnessCoordinators()
+	return 2*len(slices.DeleteFunc(attesters, func(id domain.NodeID) bool { return !slices.Contains(witnesses, id) })) > len(witnesses)
+}
+
 func (p *linkPattern) hasAllMajorities(s *simulation) bool {
-	return !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return !p.hasMajority(s, shard) }) &&
+	return !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return !p.hasMajority(s, shard) }) && p.hasWitnessMajority() &&
 		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) })
 }
 

@@ -59,7 +59,7 @@ func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 				}
 				c.restartMachines(c.coordinators[1])
 				if violation = c.checkHealthyShard(task); needsOperator {
-					acceptUnprovenDisks(c.simulation, task, stopped...)
+					acceptUnprovenDisks(c.simulation, task, false, stopped...)
 					assert.NoError(t, c.checkHealthyShard(task), "after --accept-copied-disk")
 				}
 				c.restartMachines(stopped...)

@@ -75,14 +75,21 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 	return true
 }
 
+// hasSixWitnesses reports whether each replica of the catalog knows of six witnesses. A sixth coordinator becomes one only after it votes.
+func hasSixWitnesses(s *simulation) bool {
+	return !slices.ContainsFunc(s.listReplicaMachines(s.getState().FindShard(domain.CatalogShard)), func(m *machine) bool {
+		return m.process == nil || len(m.process.View.GetState().ListWitnessCoordinators()) != 6
+	})
+}
+
 // acceptUnprovenDisks is the operator after a power loss from which the machines dead do not return. With an odd number of
 // coordinators, or two dead ones of six, the others cannot tell that from a rollback. They must wait, and one flag must end the wait of all.
-func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead ...*machine) {
+func acceptUnprovenDisks(s *simulation, task *eventloop.Task, hadSixWitnesses bool, dead ...*machine) {
 	catalog := s.getState().FindShard(domain.CatalogShard)
 	coordinators := s.listReplicaMachines(catalog)
 	running := excludeMachines(coordinators, dead...)
 	isInFormat5 := func(m *machine) bool { return !m.process.Loop.IsVersionActive(codec.Version6) }
-	mustRecoverAlone := len(coordinators) == 6 && len(running) == 5 && !catalog.IsReconfiguring() && !slices.ContainsFunc(running, isInFormat5)
+	mustRecoverAlone := hadSixWitnesses && len(coordinators) == 6 && len(running) == 5 && !catalog.IsReconfiguring() && !slices.ContainsFunc(running, isInFormat5)
 	if len(running) == len(coordinators) || mustRecoverAlone {
 		return
 	}

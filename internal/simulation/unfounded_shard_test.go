@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -14,6 +15,26 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
+
+func TestShardWithLostFoundersCanBeRemoved(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		selected, id := c.storageNodes[0], c.getState().LastShardID+1
+		c.addMachines(2, cluster.RoleStorage)
+		lost := c.machines[len(c.machines)-2:]
+		c.restartMachines(lost...)
+		c.waitUntil(task, "the new nodes to register", func() bool { return canLoseDisk(c.simulation, lost[0]) && canLoseDisk(c.simulation, lost[1]) })
+		for _, m := range lost {
+			crashAndReplaceDisk(c.simulation, m, vfs.NewCrashableMem())
+		}
+		c.runOnCoordinator(func(task *eventloop.Task, p *process) {
+			c.executeCommand(task, p, catalogstate.AddShards{FirstID: id, Nodes: [][]domain.NodeID{{selected.ID, lost[0].ID, lost[1].ID}}})
+		})
+		c.waitUntil(task, "one founder to create its replica", func() bool { return selected.process.Host.FindGroup(id) != nil })
+		c.restartMachines(lost...)
+		removeShardWithLostFounders(c.simulation, task, c.getState().FindShard(id))
+		assert.Nil(t, c.getState().FindShard(id))
+	})
+}
 
 func TestRecoveryDuringTheCreationOfAShardLeavesNoFork(t *testing.T) {
 	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {

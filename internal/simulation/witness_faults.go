@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
 func init() {
@@ -73,6 +74,7 @@ func injectRollbackOfZone(s *simulation, task *eventloop.Task) bool {
 	early := slices.Concat(zone, stale)
 	late := excludeMachines(s.machines, early...)
 	s.crashMachines(late...)
+	nextShard, earlierTokens := s.getState().LastShardID+1, s.clients.shardTokens
 	for _, m := range zone {
 		crashAndReplaceDisk(s, m, copies[m])
 	}
@@ -83,7 +85,31 @@ func injectRollbackOfZone(s *simulation, task *eventloop.Task) bool {
 		return !slices.ContainsFunc(zone, func(m *machine) bool { return m.verifiedDisk == 0 })
 	})
 	checkAllKeysWritable(s, task)
+	// The catalog's log may have held the creation of a shard, which isMinorityOfAllGroups cannot see.
+	if shard := s.getState().FindShard(nextShard); shard != nil && slices.Contains(earlierTokens, shard.CreationToken) {
+		removeShardWithLostFounders(s, task, shard)
+	}
 	return true
+}
+
+// removeShardWithLostFounders is the operator if a majority of the founders of shard is on lost disks. Such a shard has never owned a key.
+func removeShardWithLostFounders(s *simulation, task *eventloop.Task, shard *cluster.Shard) {
+	lostFounders := slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica cluster.Replica) bool {
+		return !slices.Contains(shard.Founders, replica.ID) || !s.lostDisks[replica.Disk]
+	})
+	if 2*len(lostFounders) < len(shard.Founders) {
+		return
+	}
+	s.result.Counts["removed shards with lost founders"]++
+	s.waitUntil(task, "the removal of a shard with lost founders", func() bool {
+		current := s.getState().FindShard(shard.ID)
+		if current != nil && !current.IsDraining {
+			s.runOnCoordinator(func(task *eventloop.Task, p *process) {
+				s.executeCommand(task, p, catalogstate.DrainShard{Shard: shard.ID})
+			})
+		}
+		return current == nil
+	})
 }
 
 // injectRollbacksInTurn lets a bare majority of the coordinators witness a start of a storage node. It then rolls back

@@ -17,8 +17,12 @@ import (
 // A batch is attested like one LSN. An LSN of it is attested if no witness of that majority has refused it.
 // Nothing repeats a batch: an LSN that is late is sent to each witness by itself, as that of a vote is.
 
-// relayInterval is the time for which a relay collects requests, unless it has sent no batch in that time.
-const relayInterval = time.Millisecond
+// A relay collects requests for 1/relayIntervalDivisor of the time that its last attested batch took, within the two limits,
+// unless it has sent no batch in that time. Slow witnesses thus get fewer batches.
+const (
+	minRelayInterval, maxRelayInterval = time.Millisecond, 16 * time.Millisecond
+	relayIntervalDivisor               = 2
+)
 
 // batch is a list of LSNs that the witnesses store in one step.
 type batch struct {
@@ -28,6 +32,7 @@ type batch struct {
 	acknowledgements acknowledgementSet
 	// refusedIndexes has the reply.RefusedIndexes of all acknowledgements.
 	refusedIndexes []int
+	sendTime       time.Duration
 }
 
 type batchRequest struct {
@@ -42,9 +47,9 @@ type batcher struct {
 	ownLSNs    []DurableLSN
 	triggerOwn func()
 	next       batch
-	// relayTimer sends next, no earlier than relayInterval after sendTime.
-	relayTimer *eventloop.Timer
-	sendTime   time.Duration
+	// relayTimer sends next, no earlier than the relay's interval after sendTime.
+	relayTimer                  *eventloop.Timer
+	sendTime, lastBatchDuration time.Duration
 }
 
 // addToBatch schedules lsn for a batch, and reports whether that suffices. It does not, once in each retryInterval, if an LSN is late.
@@ -97,7 +102,8 @@ func (a *Attester) handleRelayRequest(caller eventloop.Caller, request *relayReq
 		return
 	}
 	if a.next.addRequest(request.LSNs, sendReply); !a.relayTimer.IsPending() {
-		a.relayTimer = a.loop.RunAfter(a.sendTime+relayInterval-a.loop.GetTime(), a.sendBatch)
+		interval := min(max(a.lastBatchDuration/relayIntervalDivisor, minRelayInterval), maxRelayInterval)
+		a.relayTimer = a.loop.RunAfter(a.sendTime+interval-a.loop.GetTime(), a.sendBatch)
 	}
 }
 
@@ -109,6 +115,7 @@ func (a *Attester) sendBatch() {
 	b := a.next
 	a.relayTimer.Stop()
 	a.next, a.sendTime, b.acknowledgements = batch{}, a.loop.GetTime(), acknowledgementSet{}
+	b.sendTime = a.sendTime
 	request := &batchQuery{LSNs: b.lsns}
 	for _, node := range a.members.getMembers().Coordinators {
 		if node == a.loop.ID || !a.loop.GetPath(node).IsSilent() {
@@ -130,6 +137,9 @@ func (a *Attester) handleBatchReply(b *batch, node domain.NodeID, response *repl
 	}
 	if b.refusedIndexes = append(b.refusedIndexes, response.RefusedIndexes...); !b.acknowledgements.hasMajority(a.members.getMembers(), batchSequence, 0) {
 		return
+	}
+	if len(b.requests) > 0 {
+		a.lastBatchDuration = a.loop.GetTime() - b.sendTime
 	}
 	start := 0
 	for _, request := range b.requests {

@@ -82,12 +82,13 @@ func (s *Service) isConfirmed(r *round) bool {
 	return s.getEvidence(r).evaluate() == verdictConfirmed || !r.isMerge() && failpoint.IsEnabled("witness-check-times-out")
 }
 
-// sendQueries asks the recipients that have not answered, and the coordinators that may have become verified since their answer.
+// sendQueries asks the recipients that have not answered, and the coordinators that may have become verified since their
+// answer, or may have learned that the list is final.
 func (s *Service) sendQueries(r *round) {
 	members := s.getMembers()
 	for _, node := range s.listRecipients(r) {
 		last := r.answers[node]
-		if last.state == StateVerified || last.hasCatalog && !r.isMerge() && !members.isWitness(node) {
+		if last.state == StateVerified && last.isListFinal || last.hasCatalog && !r.isMerge() && !members.isWitness(node) {
 			continue
 		}
 		s.loop.Call(node, new(r.request), callTimeout, func(message wire.Message, _ error) {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Download the results of a run from every machine's monitor, check them together and print them.
 
-With --idle-seconds, print only the machines' counters of the last seconds.
+With --fill-name, print the duration of a fill. With --idle-seconds, print the machines' latest counters.
 """
 
 import argparse
@@ -13,31 +13,15 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
-from itertools import pairwise
 from pathlib import Path
 
-from cluster_file import get_host, list_hosts, read_nodes
+from breakdown import find_quantile, format_completion, list_periods, print_storm_completion, print_time_shares
+from cluster_file import list_hosts, read_nodes
 from monitor import CLIENT_PROGRAMS, DEFAULT_INTERVAL_SECONDS, DEFAULT_PORT, download_file
-from timeline import Report, print_percentiles, print_periods, print_timelines
+from samples import DOWNLOAD_CONCURRENCY, Machine, Sample, compute_usage, download_samples
+from timeline import Report, print_percentiles, print_period, print_timelines
 
-Sample = dict[str, float]
-DOWNLOAD_CONCURRENCY = 64
 INCOMPLETE_STATUS = 3  # as in kshard-bench
-
-
-def compute_usage(samples: list[Sample], start: float, end: float) -> Sample:
-    """Return the mean rates and the highest gauges between two times. Restarts are skipped."""
-    window = [sample for sample in samples if start <= sample["time"] <= end]
-    usage: Sample = defaultdict(float)
-    seconds: Sample = defaultdict(float)
-    for previous, current in pairwise(window):
-        for key, value in current.items():
-            if key.startswith("gauge:"):
-                usage[key] = max(usage[key], value)
-            elif key.startswith("rate:") and value >= previous.get(key, value + 1):
-                usage[key] += value - previous[key]
-                seconds[key] += current["time"] - previous["time"]
-    return {key: value / seconds.get(key, 1) for key, value in usage.items()}
 
 
 def print_steal_timeline(machines: list[list[Sample]], start: float, end: float, step: int) -> None:
@@ -65,34 +49,21 @@ def print_cores(usages: list[Sample], roles: list[str]) -> None:
     print("cores by role:", ", ".join(f"{name} {sum_cores(name):.2f}" for name in (*roles, *CLIENT_PROGRAMS, "stolen")))
 
 
-def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None:
+def print_usage(arguments: argparse.Namespace, machines: list[Machine], start: float, end: float) -> None:
     """Print the sum, median and maximum of each counter over the machines of each role."""
-    roles_by_host: dict[str, set[str]] = defaultdict(set)
-    for node in read_nodes(arguments.cluster_file):
-        roles_by_host[get_host(node)].update(node["roles"])
-
-    def download_samples(host: str) -> list[Sample]:
-        try:
-            lines = download_file(host, arguments.monitor_port, "samples.jsonl", 0).splitlines()
-        except OSError:
-            return []  # The machine is down, which the count of machines shows.
-        return [json.loads(line) for line in lines if line.endswith(b"}")]
-
     usages_by_role: dict[str, list[Sample]] = defaultdict(list)
-    with ThreadPoolExecutor(DOWNLOAD_CONCURRENCY) as executor:
-        samples_by_host = dict(zip(roles_by_host, executor.map(download_samples, roles_by_host), strict=True))
-    usages_by_host = {host: compute_usage(samples, start, end) for host, samples in samples_by_host.items()}
+    usages_by_host = {machine.host: compute_usage(machine.samples, start, end) for machine in machines}
     if arguments.timeline_step:
-        print_steal_timeline(list(samples_by_host.values()), start, end, arguments.timeline_step)
-    for host, usage in usages_by_host.items():
-        usages_by_role["+".join(sorted(roles_by_host[host]))] += [usage] if usage else []
+        print_steal_timeline([machine.samples for machine in machines], start, end, arguments.timeline_step)
+    for machine in machines:
+        usages_by_role[machine.role] += [usage] if (usage := usages_by_host[machine.host]) else []
     roles = sorted({"+".join(node["roles"]) for node in read_nodes(arguments.cluster_file)})
     print_cores(list(usages_by_host.values()), roles)
     stolen = sorted(((usage.get("rate:cores stolen", 0), host) for host, usage in usages_by_host.items()), reverse=True)
     print("most cores stolen:", ", ".join(f"{host} {cores:.1f}" for cores, host in stolen[:5]))
     for role, usages in usages_by_role.items():
         print(f"{role}, {len(usages)} machines: sum, median, maximum")
-        for key in sorted({key for usage in usages for key, value in usage.items() if value}):
+        for key in sorted({key for usage in usages for key, value in usage.items() if value and key[:6] != "stage:"}):
             values = [usage.get(key, 0) for usage in usages]
             figures = " ".join(f"{value:.5g}" for value in (sum(values), statistics.median(values), max(values)))
             print(f"  {key.partition(':')[2]}: {figures}")
@@ -125,6 +96,19 @@ def print_reports(reports: list[Report]) -> None:
     print("  full lists:", [result for report in reports for result in report.get("full_lists", [])][:5])
 
 
+def print_fill(arguments: argparse.Namespace, machines: list[Machine], end: float) -> None:
+    """Print when the generators finished a fill that ended at end, and how the machines spent that time."""
+    seconds = {
+        host: json.loads(download_file(host, arguments.monitor_port, f"{arguments.fill_name}/report-{index}.json", 0))[
+            "seconds"
+        ]
+        for index, host in enumerate(list_hosts(arguments.cluster_file, "gateway"))
+    }
+    print("fill:", format_completion(list(seconds.values())))
+    start = end - max(seconds.values())
+    print_time_shares(machines, start, start + find_quantile(list(seconds.values()), 0.9))
+
+
 def collect_run(arguments: argparse.Namespace) -> int:
     """Wait for every process of the run, and return the exit status of the joint check."""
     directory: Path = arguments.output_directory / f"{arguments.name}-collected"
@@ -146,11 +130,16 @@ def collect_run(arguments: argparse.Namespace) -> int:
     print(f"{arguments.name}: started at {min(starts):.0f}, within {max(starts) - min(starts):.1f} s")
     print_reports(reports)
     print_percentiles(reports)
-    print_periods(reports, arguments.period_starts)
+    machines = download_samples(arguments.cluster_file, arguments.monitor_port)
+    warmup_seconds, measured_seconds = reports[0]["warmup_seconds"], reports[0]["measured_seconds"]
+    start = max(starts) + warmup_seconds
+    print_storm_completion(reports)
+    for first, last in list_periods(reports, arguments.period_starts, arguments.list_start, arguments.storm_start):
+        print_period(reports, first, last)
+        print_time_shares(machines, start + first, start + last)
     if arguments.timeline_step:
         print_timelines(reports, arguments.timeline_step)
-    warmup_seconds, measured_seconds = reports[0]["warmup_seconds"], reports[0]["measured_seconds"]
-    print_usage(arguments, max(starts) + warmup_seconds, min(starts) + warmup_seconds + measured_seconds)
+    print_usage(arguments, machines, start, min(starts) + warmup_seconds + measured_seconds)
     sys.stdout.flush()
     summaries = [directory / f"summary-{index}.bin" for index in range(len(hosts))]
     flags = [f"--max-history-age={arguments.max_history_age}"] if arguments.max_history_age else []
@@ -169,13 +158,20 @@ def main() -> int:
     parser.add_argument("--timeline-step", type=int, help="also print latencies and stolen cores per this many seconds")
     parser.add_argument("--max-history-age", help="for `kshard-bench check`, such as 3m; default: as in the run")
     parser.add_argument("--period-starts", type=int, nargs="*", default=[], help="seconds of the measured time")
+    parser.add_argument("--list-start", type=int, help="second of the measured time at which the full lists begin")
+    parser.add_argument("--storm-start", type=int, help="the same for the storm")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--name", help="name of the run, as given to run_load.py")
+    source.add_argument("--fill-name", help="name of a `load` that has just ended")
     source.add_argument("--idle-seconds", type=float)
     arguments = parser.parse_args()
     if arguments.name:
         return collect_run(arguments)
-    print_usage(arguments, time.time() - arguments.idle_seconds, time.time())
+    machines, end = download_samples(arguments.cluster_file, arguments.monitor_port), time.time()
+    if arguments.fill_name:
+        print_fill(arguments, machines, end)
+    else:
+        print_usage(arguments, machines, end - arguments.idle_seconds, end)
     return 0
 
 

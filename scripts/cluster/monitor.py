@@ -10,12 +10,13 @@ import functools
 import http.client
 import json
 import os
+import re
 import shutil
 import ssl
 import threading
 import time
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -28,6 +29,9 @@ PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 POLL_SECONDS = 0.5
 PID_FILE_NAME = "monitor.pid"
 CLIENT_PROGRAMS = ("kshard-bench", "kube-apiserver", "kshard-apiserver", "run_apiserver.py", "backup")
+STAGE_PATTERN = re.compile(
+    r'kshard_(?P<name>\w+_stage|log_sync)_duration_seconds_(?P<field>sum|count)(?:{stage="(?P<stage>\w+)"})?'
+)
 
 
 def download_file(host: str, port: int, path: str, timeout: float, method: str = "GET") -> bytes:
@@ -44,14 +48,25 @@ def download_file(host: str, port: int, path: str, timeout: float, method: str =
             time.sleep(POLL_SECONDS)
 
 
+def read_pressure_seconds(resource: str) -> float:
+    """Return the cumulative seconds in which some thread waited for resource."""
+    return int(Path("/proc/pressure", resource).read_text().split()[4].removeprefix("total=")) / 1e6
+
+
 def read_machine_counters() -> dict[str, float]:
-    """Return the machine's cumulative CPU seconds and TCP retransmissions."""
+    """Return the machine's cumulative CPU seconds, seconds of waiting for a CPU or a disk, and TCP retransmissions."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    user, nice, system, _idle, _iowait, interrupt, soft_interrupt, steal = ticks
+    _user, _nice, _system, idle, iowait, interrupt, soft_interrupt, steal = ticks
+    # The kernel samples busy time at its own tick, which aliases with kshard's. Idle and stolen time are exact.
+    busy_seconds = time.monotonic() * (os.cpu_count() or 0) - (idle + iowait + steal) / TICKS_PER_SECOND
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     tcp = dict(zip(names, values, strict=True))
     return {
-        "rate:cores busy": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
+        "rate:cores idle": idle / TICKS_PER_SECOND,
+        "rate:cores waiting for a disk": iowait / TICKS_PER_SECOND,
+        "rate:time with a queue for the cpu": read_pressure_seconds("cpu"),
+        "rate:time with a thread on the disk": read_pressure_seconds("io"),
+        "rate:cores busy": busy_seconds,
         "rate:cores in interrupts": (interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "rate:cores stolen": steal / TICKS_PER_SECOND,
         "rate:tcp retransmissions": int(tcp["RetransSegs"]),
@@ -95,8 +110,8 @@ def create_metrics_context(pki_directory: Path) -> ssl.SSLContext:
 
 
 def read_node_counters(nodes: list[Node], context: ssl.SSLContext | None) -> dict[str, float]:
-    """Return the sums of the nodes' peer traffic counters."""
-    counters: Counter[str] = Counter()
+    """Return the sums of the nodes' peer traffic counters, and of the durations and counts of their stages."""
+    counters: dict[str, float] = defaultdict(float)
     for node in nodes:
         url = f"{'https' if context else 'http'}://{node['metrics_address']}/metrics"
         with (
@@ -106,7 +121,9 @@ def read_node_counters(nodes: list[Node], context: ssl.SSLContext | None) -> dic
             for line in response.read().decode().splitlines():
                 name, _, value = line.partition(" ")
                 if name.startswith("kshard_peer_") and name.endswith("_total"):
-                    counters["rate:" + name.removeprefix("kshard_").removesuffix("_total")] += int(float(value))
+                    counters["rate:" + name.removeprefix("kshard_").removesuffix("_total")] += float(value)
+                elif stage := STAGE_PATTERN.fullmatch(name):
+                    counters[f"stage:{stage['field']}:{stage['name']} {stage['stage'] or ''}".strip()] += float(value)
     return dict(counters)
 
 

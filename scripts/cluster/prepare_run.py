@@ -32,14 +32,14 @@ class Layout:
 
 
 LAYOUTS = {
-    "hour": Layout(6, 6, 24, 24, 16, 5, "--start-delay=90 --event-delay=190 --move-shard-count=8 --timeline-step=60"),
-    "headroom": Layout(21, 21, 36, 36, 48, 0, "--objects=50000000 --scale=4 --start-delay=300 --timeline-step=10"),
-    "many-nodes": Layout(15, 80, 24, 915, 305, 0, "--start-delay=180 --event-delay=130"),
+    "hour": Layout(6, 6, 24, 24, 16, 5, "--start-delay=60 --event-delay=190 --move-shard-count=8 --timeline-step=60"),
+    "headroom": Layout(21, 21, 30, 30, 50, 0, "--objects=50000000 --scale=4 --start-delay=100 --timeline-step=10"),
+    "many-nodes": Layout(27, 80, 48, 915, 305, 0, "--start-delay=70 --event-delay=70"),
     # These have disks for about ten and three minutes of history.
     "short-hour": Layout(
-        6, 6, 12, 12, 12, 1, "--start-delay=60 --event-delay=40 --list-delay=190 --storm-delay=280 --move-shard-count=4"
+        6, 6, 12, 12, 12, 1, "--start-delay=45 --event-delay=70 --list-delay=150 --storm-delay=230 --move-shard-count=4"
     ),
-    "short-headroom": Layout(21, 21, 24, 24, 48, 0, "--objects=50000000 --scale=4 --start-delay=180"),
+    "short-headroom": Layout(21, 21, 24, 24, 48, 0, "--objects=50000000 --scale=4 --start-delay=100"),
 }
 SMALL_FLAGS = (
     "--objects=20000 --scale=0.004 --memory-limit=256MiB --move-shard-count=2 --timeline-step=5"
@@ -67,12 +67,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", choices=LAYOUTS)
     parser.add_argument("--host-prefix", required=True)
+    parser.add_argument("--first-index", type=int, default=0, help="number of the first machine")
     parser.add_argument("--program-directory", type=Path, required=True, help="has kshard and the other programs")
     parser.add_argument("--output-directory", type=Path, required=True, help="must be new")
     parser.add_argument("--small", action="store_true", help="for a rehearsal on one machine")
     arguments = parser.parse_args()
     layout = shrink_layout(LAYOUTS[arguments.run]) if arguments.small else LAYOUTS[arguments.run]
-    host_names = (f"{arguments.host_prefix}{index}" for index in count())
+    host_names = (f"{arguments.host_prefix}{index}" for index in count(arguments.first_index))
     machine_counts = {
         "gateway": layout.gateway_machine_count,
         "coordinator": COORDINATOR_COUNT,

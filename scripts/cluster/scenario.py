@@ -195,7 +195,15 @@ class Machine:
             if arguments.split_keys:
                 self.split_keys()
         generators = self.start_generators([f"--name={arguments.name}"], ["load", "--concurrency=768"])
-        return generators.wait() if generators else 0
+        status = generators.wait() if generators else 0
+        if self.is_first and status == 0:
+            subprocess.run(
+                self.build_command(
+                    "collect.py", f"--kshard-bench={arguments.kshard_bench}", f"--fill-name={arguments.name}"
+                ),
+                check=True,
+            )
+        return status
 
     def kill_machine(self) -> int:
         """Kill the local nodes, and stop the monitor."""
@@ -353,9 +361,12 @@ class Machine:
     def report_results(self, start_time: float, max_history_age: float) -> int:
         """Print and save the results of all machines, and return the exit status of their checks."""
         arguments = self.arguments
-        if arguments.step == "hour":
-            self.event_times += [start_time + arguments.list_delay, start_time + arguments.storm_delay]
         flags = [f"--kshard-bench={arguments.kshard_bench}", f"--name={arguments.name}"]
+        delays = {
+            "hour": {"list": arguments.list_delay, "storm": arguments.storm_delay},
+            "storm": {"storm": arguments.event_delay},
+        }.get(arguments.step, {})
+        flags += [f"--{event}-start={delay - WARMUP_SECONDS:.0f}" for event, delay in delays.items()]
         flags += [f"--timeline-step={arguments.timeline_step}", *self.build_check_flags(max_history_age)]
         flags += ["--period-starts", *(f"{moment - start_time - WARMUP_SECONDS:.0f}" for moment in self.event_times)]
         command = self.build_command("collect.py", *flags)

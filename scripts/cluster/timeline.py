@@ -4,7 +4,6 @@ import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import pairwise
 from typing import Any
 
 Report = dict[str, Any]
@@ -59,19 +58,15 @@ def print_percentiles(reports: list[Report]) -> None:
         )
 
 
-def print_periods(reports: list[Report], start_seconds: list[int]) -> None:
-    """Print p99, the highest latency and the errors of the periods that begin at 0 and at each of start_seconds."""
-    end_second = math.ceil(reports[0]["measured_seconds"])
-    boundaries = sorted({0, end_second, *(second for second in start_seconds if 0 < second < end_second)})
-    entries = {operation: list_measured_entries(reports, operation) for operation in SLO_LIMITS_MS}
-    for start, end in pairwise(boundaries):
-        results = []
-        for operation in SLO_LIMITS_MS:
-            selected = [entry for entry in entries[operation] if start <= entry["second"] < end]
-            histogram = merge_histograms(selected, end_second)[0]
-            latencies = f"{compute_quantile(histogram, 0.99)}/{compute_quantile(histogram, 1)}"
-            results.append(f"{operation} {latencies} ({sum(entry['errors'] for entry in selected)} errors)")
-        print(f"seconds {start} to {end}, p99/max ms:", ", ".join(results))
+def print_period(reports: list[Report], start: int, end: int) -> None:
+    """Print p50, p99, the highest latency and the errors of the measured seconds from start to before end."""
+    results = []
+    for operation in SLO_LIMITS_MS:
+        selected = [entry for entry in list_measured_entries(reports, operation) if start <= entry["second"] < end]
+        histogram = merge_histograms(selected, end)[0]
+        latencies = "/".join(str(compute_quantile(histogram, quantile)) for quantile in (0.5, 0.99, 1))
+        results.append(f"{operation} {latencies} ({sum(entry['errors'] for entry in selected)} errors)")
+    print(f"seconds {start} to {end}, p50/p99/max ms:", ", ".join(results))
 
 
 def print_timelines(reports: list[Report], step: int) -> None:

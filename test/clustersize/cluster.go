@@ -42,6 +42,8 @@ type localCluster struct {
 	options   options
 	directory string
 	nodes     []*node
+	// hasObjects is true once the objects of the load exist.
+	hasObjects bool
 }
 
 func newLocalCluster(options options, directory string) (*localCluster, error) {

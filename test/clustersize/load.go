@@ -40,12 +40,15 @@ type checkedLoad struct {
 	periods []period
 }
 
-// startCheckedLoad creates the objects, and returns once the load runs through all gateways.
-func (c *localCluster) startCheckedLoad(ctx context.Context) (*checkedLoad, error) {
+// startCheckedLoad creates the objects unless they exist, and returns once the load runs through the gateways among nodes.
+func (c *localCluster) startCheckedLoad(ctx context.Context, nodes []*node) (*checkedLoad, error) {
 	o := &c.options
-	common := []string{"--endpoints", formatEndpoints(c.nodes), "--objects", strconv.Itoa(o.objectCount), "--connections-per-server", "1"}
-	if _, err := c.runProgram(ctx, "kshard-bench", append([]string{"load"}, common...)...); err != nil {
-		return nil, err
+	common := []string{"--endpoints", formatEndpoints(nodes), "--objects", strconv.Itoa(o.objectCount), "--connections-per-server", "1"}
+	if !c.hasObjects {
+		if _, err := c.runProgram(ctx, "kshard-bench", append([]string{"load"}, common...)...); err != nil {
+			return nil, err
+		}
+		c.hasObjects = true
 	}
 	load := &checkedLoad{log: make(chan string, 1), command: c.newCommand(ctx, "kshard-bench", append([]string{
 		"run", "--output", "json", "--duration", "24h", "--warmup", "0s",
@@ -98,7 +101,8 @@ func (l *checkedLoad) finishLoad() error {
 		}
 		fmt.Println()
 	}
-	fmt.Printf("checked %d reads and %d writes: %d violations\n", report.Operations[workload.Read].Count, report.Operations[workload.Write].Count, report.Check.ViolationCount)
+	fmt.Printf("checked %d reads and %d writes: %d violations, errors %.200s\n", report.Operations[workload.Read].Count, report.Operations[workload.Write].Count,
+		report.Check.ViolationCount, fmt.Sprint(report.Errors))
 	return nil
 }
 
@@ -123,9 +127,9 @@ func summarizeTimeline(timeline []workload.TimelineEntry, operation string, star
 	return fmt.Sprintf("%d/%d (%d errors)", p99, maxLatency, errorCount)
 }
 
-// runUnderLoad runs steps beside a checked load through all gateways.
-func (c *localCluster) runUnderLoad(ctx context.Context, steps func(*checkedLoad) error) error {
-	load, err := c.startCheckedLoad(ctx)
+// runUnderLoad runs steps beside a checked load through the gateways among nodes.
+func (c *localCluster) runUnderLoad(ctx context.Context, nodes []*node, steps func(*checkedLoad) error) error {
+	load, err := c.startCheckedLoad(ctx, nodes)
 	if err != nil {
 		return err
 	}

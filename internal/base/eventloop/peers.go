@@ -106,6 +106,8 @@ type Peer struct {
 	IsRelayed bool
 	// IsProbed marks a peer that is pinged after a failure.
 	IsProbed bool
+	// ColdUntil is when the peer's last report expires that it is loading its cache or catching up with its logs.
+	ColdUntil time.Duration
 }
 
 // GetPath returns the path that calls to the peer currently take.

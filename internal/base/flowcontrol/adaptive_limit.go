@@ -30,9 +30,6 @@ type AdaptiveOptions struct {
 	ToleratedLatency time.Duration
 	// An interval with fewer than MinSampleCount samples has no requests to protect, and sets the limit to Max.
 	MinSampleCount int
-	// The baseline is measured only after more than BriefCongestionCount consecutive intervals of congestion. That suits work
-	// whose minimum stalls other work too.
-	BriefCongestionCount int
 }
 
 // AdaptiveLimit bounds background work by the latency of other requests. It compares that with a baseline,
@@ -43,8 +40,6 @@ type AdaptiveLimit struct {
 	limit                         float64
 	baselineEnd, nextBaselineTime time.Duration
 	signals                       []latencySignal
-	// congestedCount is the number of consecutive intervals with delayed requests.
-	congestedCount int
 	// usage and isLimiting are the arguments of the last RecordUsage.
 	usage      float64
 	isLimiting bool
@@ -114,10 +109,7 @@ func (l *AdaptiveLimit) advance(now time.Duration) {
 	case !l.wasLimiting:
 		l.limit = min(l.limit, max(2*l.peakUsage, o.Resting))
 	}
-	if l.congestedCount++; !isCongested && !isSlow {
-		l.congestedCount = 0
-	}
-	if l.congestedCount > o.BriefCongestionCount && !isAtMinimum && !isIdle && now >= l.nextBaselineTime {
+	if (isCongested || isSlow) && !isAtMinimum && !isIdle && now >= l.nextBaselineTime {
 		l.baselineEnd, l.nextBaselineTime = now+baselineDuration, now+BaselinePeriod
 	}
 	l.intervalEnd, l.peakUsage, l.wasLimiting = now+AdjustmentInterval, l.usage, l.isLimiting

@@ -25,10 +25,10 @@ type Lists struct {
 	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
 	BufferedResponseShare float64
 	// A storage node paces its replies of at least MinPacedBytes. It lowers their rate, to at least MinReplyRate bytes per
-	// second, only while its round trips take over ToleratedRoundTrip.
+	// second, only while all its round trips take at least ToleratedQueueTime longer than without them.
 	MinPacedBytes      int
 	MinReplyRate       float64
-	ToleratedRoundTrip time.Duration
+	ToleratedQueueTime time.Duration
 }
 
 func drawLists(random *rand.Rand) Lists {
@@ -43,6 +43,6 @@ func drawLists(random *rand.Rand) Lists {
 		BufferedResponseShare:  drawValue(random, 0.25, 0),
 		MinPacedBytes:          drawValue(random, 64<<10, 1),
 		MinReplyRate:           drawValue[float64](random, 32<<20, 64<<10),
-		ToleratedRoundTrip:     drawValue(random, 8*time.Millisecond, 0),
+		ToleratedQueueTime:     drawValue(random, 6*time.Millisecond, 1),
 	}
 }

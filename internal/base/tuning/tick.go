@@ -15,8 +15,10 @@ type Tick struct {
 	MinRoundTrip time.Duration
 	// The limit is IntervalPerClient for each client of the sequencer, from BusyInterval to MaxInterval.
 	BusyInterval, MaxInterval, IntervalPerClient time.Duration
-	// From MinLeadingNodeCount nodes that lead shards, a storage node's interval is twice a gateway's. Its limit is then
-	// IntervalPerLeadingNode for each, up to MaxStorageInterval. That does not apply if gateways need more than half of that maximum.
+	// From MinLeadingNodeCount nodes that lead shards, or MinSkippingRate operations per second, a storage node's interval is
+	// twice a gateway's. Its limit is then at least IntervalPerLeadingNode for each, up to MaxStorageInterval. That does not
+	// apply if gateways need more than half of that maximum.
+	MinSkippingRate                            int64
 	MinLeadingNodeCount                        int
 	IntervalPerLeadingNode, MaxStorageInterval time.Duration
 }
@@ -31,6 +33,7 @@ func drawTick(random *rand.Rand) Tick {
 		IntervalPerClient: drawValue(random, 105*time.Microsecond, time.Millisecond),
 
 		MinLeadingNodeCount:    drawValue(random, 14, 2),
+		MinSkippingRate:        100_000,
 		IntervalPerLeadingNode: 440 * time.Microsecond,
 		MaxStorageInterval:     14 * time.Millisecond,
 	}

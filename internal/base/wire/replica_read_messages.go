@@ -98,7 +98,7 @@ func (m *ReplicaRead) Code(c *codec.Codec) {
 type ReplicaReadReply struct {
 	ReplicaReadHeader
 	Reads []ReplicaRead
-	// IsCold is true while the node loads its cache after a start. Its reads are slow until then.
+	// IsCold is true while the node loads its cache after a start, or catches up with a log. Its reads are slow until then.
 	IsCold bool
 }
 

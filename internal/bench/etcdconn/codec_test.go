@@ -105,7 +105,8 @@ func FuzzConsumeFields(f *testing.F) {
 		}
 		assert.Equal(t, expected, keys)
 		assert.EqualValues(t, 2, merged.Count)
-		assert.Equal(t, !isStream, stream.finished)
+		assert.True(t, stream.hasFields)
+		assert.False(t, stream.finished, "only the status may end the call")
 
 		call.OnDone, call.OnFields = func([]byte, error) {}, func([]byte) {}
 		assert.NotPanics(t, func() { (&Stream{call: call}).consumeFields(second) })

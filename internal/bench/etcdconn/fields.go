@@ -28,9 +28,8 @@ func (s *Stream) consumeFields(data []byte) {
 		if data, s.unreadSize = data[size:], s.unreadSize-size; s.unreadSize > 0 {
 			return
 		}
-		if s.call.Method != MethodRangeStream {
-			s.finish(nil, nil)
-		}
+		// The status decides, because a server may pad the response of a call that fails.
+		s.hasFields = true
 	}
 }
 

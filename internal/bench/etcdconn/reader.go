@@ -186,7 +186,7 @@ func (r *frameReader) decodeHeaders(streamID uint32, fragment []byte, isLast boo
 		stream.finish(nil, &status)
 	case stream.unreadSize > 0:
 		stream.finish(nil, &Error{Code: codes.Internal, Message: "the call ended within a response"})
-	case stream.call.OnMessage == nil && stream.call.Method != MethodRangeStream:
+	case stream.call.OnMessage == nil && stream.call.Method != MethodRangeStream && !stream.hasFields:
 		stream.finish(nil, errMissingResponse) // no effect after a response
 	default:
 		stream.finish(nil, nil)

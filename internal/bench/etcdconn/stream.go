@@ -90,6 +90,8 @@ type Stream struct {
 	// unreadSize is the number of bytes of the current response that OnFields has not received.
 	unreadSize     int
 	unacknowledged uint32
+	// hasFields is set once OnFields has received a whole response.
+	hasFields bool
 }
 
 func (s *Stream) getConnection() *connection {

@@ -25,6 +25,7 @@ type Histogram struct {
 type Latency struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50_ms"`
+	P90   float64 `json:"p90_ms"`
 	P99   float64 `json:"p99_ms"`
 	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
@@ -67,7 +68,8 @@ func (h *Histogram) Summarize() Latency {
 		}
 		return latency.Max
 	}
-	latency.P50, latency.P99, latency.P999 = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999)
+	latency.P50, latency.P90 = findQuantile(0.5), findQuantile(0.9)
+	latency.P99, latency.P999 = findQuantile(0.99), findQuantile(0.999)
 	return latency
 }
 

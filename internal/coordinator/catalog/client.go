@@ -161,6 +161,17 @@ func (c *Client) describeNode() cluster.Node {
 	return node
 }
 
+// ProbeDisks asks nodes for their disks. It omits the nodes that do not answer, and has zero for one that still checks its disk.
+func (c *Client) ProbeDisks(task *eventloop.Task, nodes []domain.NodeID) map[domain.NodeID]domain.DiskID {
+	disks := map[domain.NodeID]domain.DiskID{}
+	for index, reply := range c.bootstrapper.probeNodes(task, nodes) {
+		if reply != nil {
+			disks[nodes[index]] = reply.Node.Disk
+		}
+	}
+	return disks
+}
+
 func isSameRegistration(a, b *cluster.Node) bool {
 	return a.Disk == b.Disk && a.PeerAddress == b.PeerAddress && a.ClientAddress == b.ClientAddress &&
 		a.Zone == b.Zone && slices.Equal(a.Roles, b.Roles)

@@ -26,7 +26,7 @@ func findNode(state *cluster.State, id domain.NodeID) (*cluster.Node, error) {
 }
 
 func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
-	unresponsive := c.Nodes.ListUnresponsiveHosts(task)
+	unconfirmed := c.Nodes.ListUnconfirmedHosts(task)
 	c.planLock.Acquire(task)
 	defer c.planLock.Release()
 	state := c.View.GetState()
@@ -35,7 +35,7 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 			return admin.Goal{AddedShard: shard.ID}, nil
 		}
 	}
-	hosts, replicaCount := c.Nodes.ListFounderHosts(state, unresponsive), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
+	hosts, replicaCount := c.Nodes.ListFounderHosts(state, unconfirmed), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 && replicaCount != state.Settings.ReplicaCount {
 		return admin.Goal{}, fmt.Errorf("a shard has 3 or 5 replicas, not %d", replicaCount)
 	}

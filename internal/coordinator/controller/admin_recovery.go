@@ -34,7 +34,7 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 		return admin.ShardRecovery{}, err
 	}
 	survivors := c.listSurvivors(task, shard)
-	plan, source, err := c.planRecovery(state, shard, survivors, c.Nodes.ListUnresponsiveHosts(task), request)
+	plan, source, err := c.planRecovery(state, shard, survivors, c.Nodes.ListUnconfirmedHosts(task), request)
 	if err != nil || request.Confirmation == "" {
 		return plan, err
 	}
@@ -102,7 +102,7 @@ func (c *adminController) listSurvivors(task *eventloop.Task, shard *cluster.Sha
 	return survivors
 }
 
-func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, unresponsive []domain.NodeID,
+func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, unconfirmed []domain.NodeID,
 	request admin.RecoverShardRequest,
 ) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
@@ -141,7 +141,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	}
 	remaining := *state
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
-	hosts := c.Nodes.ListFounderHosts(&remaining, unresponsive)
+	hosts := c.Nodes.ListFounderHosts(&remaining, unconfirmed)
 	for index, host := range hosts {
 		// The operator has just replaced this disk. Only a repeated failure shows that the node is unreliable.
 		if slices.Contains(plan.LostNodes, host.ID) && host.Penalty.GetLevel() <= 1 {

@@ -57,6 +57,27 @@ func TestNewShardAvoidsNodesThatHaveJustStopped(t *testing.T) {
 	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{}))
 }
 
+func TestNewShardIsNotFoundedOnDisksThatHaveJustBeenLost(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	request := admin.AddShardRequest{Nodes: []domain.NodeID{c.GetStatus().Shards[0].Replicas[0], c.startNewStorageNode(), c.startNewStorageNode()}}
+	c.waitUntilHealthy()
+	lostNodes := request.Nodes[1:]
+	for _, id := range lostNodes {
+		c.stopNode(id)
+		c.disks[id] = nil
+	}
+	for _, id := range lostNodes {
+		c.startNode(id)
+	}
+	c.dropMessagesWithText("registerNode")
+	require.ErrorContains(t, c.callAdmin(admin.MethodAddShard, request, new(admin.Goal)), "not a live storage node")
+	c.Filter = nil
+	c.waitUntil("the new disks are registered", func() bool {
+		return !slices.ContainsFunc(lostNodes, func(id domain.NodeID) bool { return !c.nodes[id].Catalog.IsRegistered() })
+	})
+	c.waitForGoal(c.submitCommand(admin.MethodAddShard, request))
+}
+
 func TestRemovalOfARecoveredShardWaitsForItsSuccessor(t *testing.T) {
 	c := startCluster(t, 2, 6)
 	c.stopReplicaNodes(2)

@@ -18,6 +18,8 @@ import (
 
 const (
 	leaderInterval = 250 * time.Millisecond
+	// shardsPerInterval bounds the mean number of shards with a healthy leader that are probed in one leaderInterval.
+	shardsPerInterval = 32
 	// idleLeaderRequests is the cost of leading an idle shard, in requests per second.
 	idleLeaderRequests = 500
 )
@@ -38,6 +40,8 @@ type leadership struct {
 	// Group is the last observation with a leader.
 	group     wire.GroupReply
 	isProbing bool
+	// probeTime is the start of the last probe by refreshLeadership.
+	probeTime time.Duration
 	// origin is zero, or the slow node that the leadership was taken from.
 	origin domain.NodeID
 	// successor is that of the last transfer in this term. failedTransfers counts the elections that it then did not win.
@@ -85,8 +89,11 @@ func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster
 	hasCost := func(replica cluster.Replica) bool {
 		return c.getCost(state, shard, replica.ID.GetNode()) > costUnproven
 	}
-	if !known.isProbing && (known.origin != 0 || slices.ContainsFunc(shard.Replicas, hasCost)) {
-		known.isProbing = true
+	// The loss of a zone gives every shard a follower with a cost, and no leadership needs to move for that.
+	isUrgent := !c.Groups.ObserveShard(shard.ID).HasLeader() || c.getCost(state, shard, known.group.Leader) > costUnproven
+	isDue := isUrgent || c.Loop.GetTime()-known.probeTime >= leaderInterval*time.Duration(len(state.Shards)/shardsPerInterval)
+	if !known.isProbing && (known.origin != 0 || isDue && slices.ContainsFunc(shard.Replicas, hasCost)) {
+		known.isProbing, known.probeTime = true, c.Loop.GetTime()
 		c.Loop.StartTask(func(task *eventloop.Task) {
 			c.Groups.ProbeGroups(task, []cluster.Shard{shard})
 			known.isProbing = false

@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,4 +98,22 @@ func TestRecoveredNodeIsNoProblemWhileItsPenaltyLasts(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.Empty(t, c.GetStatus().Problems)
 	require.True(t, c.getState().IsSlowNode(firstStorageID))
+}
+
+func TestProbesOfManyShardsAreSpreadOverTime(t *testing.T) {
+	const shardCount, slotDuration = 48, 4 * time.Millisecond
+	c := startCluster(t, shardCount, 3)
+	c.RunFor(5 * time.Second)
+	requestCounts, totalCount := map[time.Duration]int{}, 0
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		switch message.(type) {
+		case *wire.GroupRequest, *wire.UsageRequest:
+			requestCounts[c.GetTime().Truncate(slotDuration)]++
+			totalCount++
+		}
+		return true
+	}
+	c.RunFor(4 * time.Second)
+	require.GreaterOrEqual(t, totalCount, 2*shardCount)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(requestCounts))), shardCount/3)
 }

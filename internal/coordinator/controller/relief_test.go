@@ -41,11 +41,32 @@ func runHotPodCluster(t *testing.T, storageNodeCount int) *testCluster {
 		c.nodes[configured.ID].Loop.Tuning.Balancer.TrafficFactor = 20
 	}
 	c.waitUntilHealthy()
-	for index, endTime := 0, c.GetTime()+2*time.Minute; c.GetTime() < endTime; index++ {
-		c.putKey(formatHotPod(index), 10)
+	c.accessHotPods(2*time.Minute, func(key string) { c.putKey(key, 10) })
+	return c
+}
+
+func (c *testCluster) accessHotPods(duration time.Duration, sendRequest func(key string)) {
+	for index, endTime := 0, c.GetTime()+duration; c.GetTime() < endTime; index++ {
+		sendRequest(formatHotPod(index))
 		c.RunFor(50 * time.Millisecond)
 	}
-	return c
+}
+
+func TestNewTrafficIsSpreadOverIdleNodesWithinAMinute(t *testing.T) {
+	c := startCluster(t, 12, 18)
+	c.accessHotPods(2*time.Second, func(key string) { c.putKey(key, 10) })
+	c.RunFor(time.Minute)
+	for _, node := range c.nodes {
+		node.Loop.Tuning.Balancer.TrafficFactor = 40_000 // The pods' nodes have about twice their budget.
+	}
+	c.accessHotPods(time.Minute, c.requireKey)
+	status, moveCount := c.GetStatus(), c.nodes[gatewayID].View.GetState().LastMoveID
+	require.Len(t, balancer.ListOwners(status.Spans, keyspace.NewPrefixSpan("/registry/pods/")), 4)
+	for _, node := range status.Nodes {
+		require.Less(t, node.Utilization["traffic"], 0.8, "node %d", node.ID)
+	}
+	c.accessHotPods(time.Minute, c.requireKey)
+	require.Equal(t, moveCount, c.nodes[gatewayID].View.GetState().LastMoveID)
 }
 
 func TestSaturatedNodesAreRelievedByOneMove(t *testing.T) {

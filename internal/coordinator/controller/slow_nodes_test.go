@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -93,6 +95,25 @@ func TestSlowNodeLosesItsLeadershipsAndRegainsThem(t *testing.T) {
 			require.Equal(t, led, c.listLedShards(firstStorageID))
 			require.Empty(t, c.GetStatus().Problems)
 		})
+	}
+}
+
+func TestColdNodesAreNotComparedWithOthers(t *testing.T) {
+	for _, isLeaderCold := range []bool{true, false} {
+		var slowNode domain.NodeID
+		c := startSlowCluster(t, cluster.ResourceCPU, func(id domain.NodeID) bool { return id == slowNode })
+		c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+			if field := reflect.ValueOf(message).Elem().FieldByName("Report"); field.IsValid() && from >= firstStorageID {
+				field.Addr().Interface().(*catalog.Report).IsCold = (from == firstStorageID) == isLeaderCold
+			}
+			return true
+		}
+		require.Zero(t, c.countElections(func() {
+			slowNode = firstStorageID
+			c.RunFor(5 * time.Second)
+		}), "isLeaderCold is %v", isLeaderCold)
+		c.Filter = nil
+		c.waitUntil("the slow node leads no shard", func() bool { return len(c.listLedShards(firstStorageID)) == 0 })
 	}
 }
 

@@ -38,6 +38,18 @@ func (h Header) appendTo(buffer []byte) []byte {
 	return appendInt(buffer, 3, h.Revision)
 }
 
+// AppendFixedSize appends the header as the last part of a response. Its size does not depend on Revision, whose varint is
+// padded, so the length of the message is known before the revision.
+func (h Header) AppendFixedSize(buffer []byte) []byte {
+	const revisionSize = 9 // 63 bits
+	buffer = appendFieldStart(buffer, 1, getIntSize(h.ClusterID)+getIntSize(h.MemberID)+1+revisionSize)
+	buffer = append(appendInt(appendInt(buffer, 1, h.ClusterID), 2, h.MemberID), 3<<3)
+	for index := range revisionSize - 1 {
+		buffer = append(buffer, byte(h.Revision>>(7*index))|0x80)
+	}
+	return append(buffer, byte(h.Revision>>(7*(revisionSize-1))))
+}
+
 // GetKeyValueSize returns the bytes that kv adds to a response, without decompressing it.
 func GetKeyValueSize(kv *domain.KeyValue) int { return payload.GetResponseSize(kv) }
 

@@ -38,19 +38,30 @@ const (
 // memoryStore stands for the shards and the sequencer behind a real gateway. It belongs to the
 // loop. Its feeds carry no events, so watches read everything from history.
 type memoryStore struct {
-	revision  domain.Revision
-	events    []domain.Event
-	lastWrite wire.Write
+	compactRevision domain.Revision
+	// withheldFetches are the calls of FetchRevision while withholdsRevisions is set.
+	withholdsRevisions bool
+	withheldFetches    []func(domain.Revision)
+	revision           domain.Revision
+	events             []domain.Event
+	lastWrite          wire.Write
 	// writeStatus, unless it is OK, is the result of every write.
 	writeStatus wire.Status
 	heldReads   []func(*wire.ReadReply)
 }
 
-func (s *memoryStore) FetchRevision(done func(domain.Revision))                     { done(s.revision) }
-func (s *memoryStore) GetCompactRevision() domain.Revision                          { return 0 }
+func (s *memoryStore) GetCompactRevision() domain.Revision                          { return s.compactRevision }
 func (s *memoryStore) GetKnownRevision() domain.Revision                            { return s.revision }
 func (s *memoryStore) SelectReplica(domain.ShardID, ...domain.NodeID) domain.NodeID { return nodeID }
 func (s *memoryStore) Suspect(domain.NodeID)                                        {}
+
+func (s *memoryStore) FetchRevision(done func(domain.Revision)) {
+	if s.withholdsRevisions {
+		s.withheldFetches = append(s.withheldFetches, done)
+	} else {
+		done(s.revision)
+	}
+}
 
 func (s *memoryStore) getSnapshot(span keyspace.Span, revision domain.Revision) map[string]domain.KeyValue {
 	snapshot := map[string]domain.KeyValue{}

@@ -35,6 +35,8 @@ type listCall struct {
 	status error
 	// followingBytes is the unsent rest of a response that is sent in parts.
 	followingBytes int
+	// lateHeader is set, except for its revision, if the response ends with its header.
+	lateHeader *etcdwire.Header
 }
 
 func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRequest, isStream bool, message []byte) {
@@ -47,7 +49,7 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		request: gateway.ListRequest{
 			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: min(max(request.Limit, 0), maxListLimit),
 			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
-			Hint: selector.FindInRequest(message),
+			AllowsLateHeader: true, Hint: selector.FindInRequest(message),
 		},
 	}
 	c.cost += c.request.Hint.GetMemorySize() + int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0))*routeOverheadBytes
@@ -84,6 +86,11 @@ func (c *listCall) handleChunk(chunk *gateway.Chunk, err error) {
 		return
 	}
 	c.recordChunk(chunk.KeyValues)
+	if chunk.IsLast && c.lateHeader != nil {
+		c.status, c.lateHeader.Revision = nil, chunk.HeaderRevision
+		c.stream.Finish(grpcserver.RawMessage(c.lateHeader.AppendFixedSize(nil)), nil)
+		return
+	}
 	response := &etcdwire.RangeStreamResponse{Chunk: etcdwire.RangeResponse{KeyValues: chunk.KeyValues}}
 	message := &listMessage{ChunkedMessage: response, call: c}
 	// A stream has the summary in its last message. A single message has it in its first part, so that the
@@ -94,8 +101,13 @@ func (c *listCall) handleChunk(chunk *gateway.Chunk, err error) {
 	}
 	if hasSummary {
 		response.Chunk.Header, response.Chunk.HasMore, response.Chunk.Count = c.frontend.newHeader(chunk.HeaderRevision), chunk.HasMore, chunk.Count
+		if chunk.HeaderRevision == 0 {
+			c.lateHeader, response.Chunk.Header = new(response.Chunk.Header), etcdwire.Header{}
+		}
 	}
-	c.followingBytes = int(chunk.FollowingBytes)
+	if c.followingBytes = int(chunk.FollowingBytes); c.lateHeader != nil {
+		c.followingBytes += len(c.lateHeader.AppendFixedSize(nil))
+	}
 	if chunk.IsLast {
 		c.status = nil
 		c.stream.Finish(message, nil)

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // newStaticConnection returns a connection whose unreceived responses stay in the gateway.
@@ -43,4 +46,50 @@ func TestResponseInPartsIsWholeOrExpired(t *testing.T) {
 	require.NoError(t, err)
 	f.runOnLoop(func() { f.changeState(func(state *cluster.State) { state.CompactRevision = f.store.revision + 1 }) })
 	require.ErrorIs(t, stream.RecvMsg(&pb.RangeResponse{}), rpctypes.ErrGRPCCompacted)
+}
+
+func TestPageOfALongListPrecedesItsHeader(t *testing.T) {
+	t.Run("buffered", func(t *testing.T) { checkLateHeader(t, false) })
+	t.Run("in parts", func(t *testing.T) { checkLateHeader(t, true) })
+}
+
+func checkLateHeader(t *testing.T, isSentInParts bool) {
+	const pageLimit = wire.MaxSmallLimit + 1
+	f := startFixture(t, Options{})
+	for index := range 2 * pageLimit {
+		f.putKey(t, fmt.Sprint(podPrefix, index), "value")
+	}
+	f.runOnLoop(func() {
+		lists := &f.dependencies.Loop.Tuning.Lists
+		if lists.LongPageCount = 1; isSentInParts {
+			lists.BufferedResponseShare = 0
+		}
+	})
+	expected, err := f.client.Get(f.ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithLimit(pageLimit))
+	require.NoError(t, err)
+	pin, currentRevision := expected.Header.Revision, int64(math.MaxInt64)
+	readPage := func(compactRevision int64) (*pb.RangeResponse, error) {
+		f.runOnLoop(func() { f.store.withholdsRevisions, f.store.withheldFetches = true, nil })
+		stream, err := f.newStaticConnection(t).NewStream(f.ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&pb.RangeRequest{Key: []byte(podPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(podPrefix)), Limit: pageLimit, Revision: pin}))
+		_, err = stream.Header() // Waits for the keys.
+		require.NoError(t, err)
+		f.runOnLoop(func() {
+			f.store.compactRevision = domain.Revision(compactRevision)
+			for _, done := range f.store.withheldFetches {
+				done(domain.Revision(currentRevision))
+			}
+		})
+		response := &pb.RangeResponse{}
+		return response, stream.RecvMsg(response)
+	}
+
+	actual, err := readPage(pin)
+	require.NoError(t, err)
+	expected.Header.Revision = currentRevision
+	require.Equal(t, (*pb.RangeResponse)(expected).String(), actual.String())
+
+	_, err = readPage(pin + 1)
+	require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
 }

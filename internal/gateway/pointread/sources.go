@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// probeInterval is the longest time without a latency sample of a replica whose shard is being read.
+	// probeInterval is the longest time without a latency sample of a replica that is selected, or would be after a better sample.
 	probeInterval = time.Second
+	// The other replicas of a shard that is being read are probed probeSpacing apart for each known node, which bounds the rate
+	// of all those probes. The limit of that interval is below the idle timeout of a connection, since a hedge must not wait for a dial.
+	probeSpacing, maxProbeInterval = 40 * time.Millisecond, 12 * time.Second
 	// A sample has the weight of the time since the previous one in latencyWindow, and at least minSampleWeight.
 	latencyWindow   = 500 * time.Millisecond
 	minSampleWeight = 1.0 / 16
@@ -22,6 +25,10 @@ const (
 	refusalLifetime, busyLifetime = time.Second, 100 * time.Millisecond
 	// maxHedgeDelay bounds the waits of a batch. The estimate of a silent node is as long as its outage.
 	maxHedgeDelay = 200 * time.Millisecond
+	// coldLatency is added to the estimate of a cold node. That is idle and answers probes first, so the warm ones would count as slow.
+	coldLatency = 25 * time.Millisecond
+	// coldLifetime is how long a reply marks its node as cold, unless another one follows.
+	coldLifetime = 3 * probeInterval
 )
 
 // nodeLatency estimates how long a node takes to return a replica read.
@@ -31,7 +38,6 @@ type nodeLatency struct {
 	// If isAwaited is set, no reply has arrived since the request at awaitedTime.
 	isAwaited   bool
 	awaitedTime time.Duration
-	isCold      bool
 }
 
 // getEstimate counts a silence at once, so that only the first requests to a paused node are late.
@@ -83,7 +89,7 @@ func newSourceSelector(loop *eventloop.Loop, view *cluster.View, getLeader func(
 func (s *sourceSelector) getNode(id domain.NodeID) *nodeLatency {
 	node := s.nodes[id]
 	if node == nil {
-		node = &nodeLatency{sendTime: -probeInterval, sampleTime: -latencyWindow}
+		node = &nodeLatency{sendTime: -maxProbeInterval, sampleTime: -latencyWindow}
 		s.nodes[id] = node
 	}
 	return node
@@ -102,11 +108,14 @@ func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.ReplicaRead
 }
 
 func (s *sourceSelector) recordLatency(id domain.NodeID, latency time.Duration, isCold bool) {
-	s.loop.GetPeer(id).Direct.RecordReply(latency)
-	node, now := s.getNode(id), s.loop.GetTime()
+	peer, node, now := s.loop.GetPeer(id), s.getNode(id), s.loop.GetTime()
+	peer.Direct.RecordReply(latency)
+	if peer.ColdUntil = 0; isCold {
+		peer.ColdUntil = now + coldLifetime
+	}
 	weight := min(max(float64(now-node.sampleTime)/float64(latencyWindow), minSampleWeight), 1)
 	node.average += time.Duration(weight * float64(latency-node.average))
-	node.sampleTime, node.isAwaited, node.isCold = now, false, isCold
+	node.sampleTime, node.isAwaited = now, false
 }
 
 // recordRefusal requires an earlier selectSources of shard.
@@ -125,6 +134,7 @@ func (s *sourceSelector) selectSources(shard domain.ShardID, now time.Duration) 
 		return sources
 	}
 	s.rankCandidates(shard, sources, now)
+	s.probeCandidates(now)
 	s.candidates = append(s.candidates, candidate{}, candidate{})
 	first, second := s.candidates[0], s.candidates[1]
 	if second.rank&health.RankRefusal != 0 {
@@ -139,7 +149,7 @@ func (s *sourceSelector) getSlowLatency(usual time.Duration) time.Duration {
 	return 2*usual + s.loop.Tuning.PointReads.LatencyMargin
 }
 
-// rankCandidates fills candidates with the replicas of id, best first, and probes those without a recent request.
+// rankCandidates fills candidates with the replicas of id, best first.
 func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources, now time.Duration) {
 	s.candidates = s.candidates[:0]
 	state := s.view.GetState()
@@ -149,25 +159,22 @@ func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources
 	}
 	for _, replica := range shard.Replicas {
 		node := s.getNode(replica.ID.GetNode())
-		s.candidates = append(s.candidates, candidate{node: replica.ID.GetNode(), latency: node.getEstimate(now)})
-		if now-node.sendTime >= probeInterval {
-			s.sendRequest(replica.ID.GetNode(), &wire.ReplicaReadRequest{})
+		added := candidate{node: replica.ID.GetNode(), rank: health.RankNode(s.loop, state, replica.ID.GetNode()), latency: node.getEstimate(now)}
+		if added.rank&health.RankCold != 0 {
+			added.latency += coldLatency
 		}
+		s.candidates = append(s.candidates, added)
 	}
 	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.latency, b.latency) })
 	leader, zone := s.getLeader(id), getZone(state, s.loop.ID)
 	isRandom := s.loop.Random.Float64() < s.loop.Tuning.PointReads.RandomSourceShare
 	for index := range s.candidates {
 		ranked := &s.candidates[index]
-		ranked.rank = health.RankNode(s.loop, state, ranked.node)
 		if ranked.node != leader {
 			ranked.rank |= health.RankFollower
 		}
 		if getZone(state, ranked.node) != zone {
 			ranked.rank |= health.RankOtherZone
-		}
-		if s.getNode(ranked.node).isCold {
-			ranked.rank |= health.RankCold
 		}
 		if ranked.latency > s.getSlowLatency(s.candidates[0].latency) {
 			ranked.rank |= health.RankSlow
@@ -180,6 +187,19 @@ func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources
 		}
 	}
 	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+// probeCandidates probes those without a recent request.
+func (s *sourceSelector) probeCandidates(now time.Duration) {
+	for _, ranked := range s.candidates {
+		interval := min(max(time.Duration(len(s.nodes))*probeSpacing, probeInterval), maxProbeInterval)
+		if ranked.rank&^(health.RankSlow|health.RankCold) <= s.candidates[0].rank {
+			interval = probeInterval
+		}
+		if now-s.getNode(ranked.node).sendTime >= interval {
+			s.sendRequest(ranked.node, &wire.ReplicaReadRequest{})
+		}
+	}
 }
 
 func getZone(state *cluster.State, id domain.NodeID) string {

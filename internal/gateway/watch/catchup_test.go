@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 func TestReplayReadsManyShardsInParallel(t *testing.T) {
@@ -170,4 +171,21 @@ func TestReplayKeepsItsRepliesUnderTheLowestLimit(t *testing.T) {
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount == eventCount }))
 	require.Less(t, m.readEventCount, 2*eventCount)
+}
+
+func TestReplayedEventsRetainNoEncoding(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.put(2)
+	var events []*etcdwire.Event
+	m.gateway.Run(func() {
+		m.hub.OpenStream(func(responses []etcdwire.WatchResponse, _ int64) {
+			for _, response := range responses {
+				events = append(events, response.Events...)
+			}
+		}).Create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	})
+	m.RunFor(settleTime)
+	require.Len(t, events, 1)
+	require.EqualValues(t, 1, m.hub.GetStatistics().HistoryEvents)
+	require.Equal(t, 1, events[0].WatcherCount)
 }

@@ -1,11 +1,13 @@
 package watch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
@@ -40,23 +42,36 @@ func (h *Hub) getShardRoundTrip(shard domain.ShardID) time.Duration {
 // monitorNodes checks the nodes of all feeds until the next call. A gateway without feeds has no timer for that.
 func (h *Hub) monitorNodes() {
 	h.failoverTimer.Stop()
-	nodes := map[domain.NodeID]bool{}
+	previousTimes := h.contactTimes
+	h.contactTimes = map[domain.NodeID]time.Duration{}
 	for _, f := range h.feeds {
 		if f.node != 0 {
-			nodes[f.node] = true
+			h.contactTimes[f.node] = cmp.Or(previousTimes[f.node], f.lastUpdateTime)
 		}
 	}
-	if len(nodes) == 0 {
+	if len(h.contactTimes) == 0 {
 		return
 	}
-	sorted := slices.Sorted(maps.Keys(nodes))
+	sorted := slices.Sorted(maps.Keys(h.contactTimes))
 	checkNodes := func() {
+		h.suspectNodesWithoutHeartbeat(sorted)
 		if slices.ContainsFunc(sorted, h.isUnresponsive) {
 			h.leaveUnresponsiveNodes()
 		}
 	}
 	checkNodes()
 	h.failoverTimer = h.loop.RunEvery(failoverCheckInterval, checkNodes)
+}
+
+// suspectNodesWithoutHeartbeat causes a ping. A follower may get no other request that would reveal its silence.
+func (h *Hub) suspectNodesWithoutHeartbeat(nodes []domain.NodeID) {
+	now := h.loop.GetTime()
+	for _, node := range nodes {
+		if now-h.contactTimes[node] >= wire.FeedHeartbeatInterval {
+			h.contactTimes[node] = now
+			h.shards.Suspect(node)
+		}
+	}
 }
 
 func (h *Hub) leaveUnresponsiveNodes() {

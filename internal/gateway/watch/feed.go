@@ -263,6 +263,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	}
 	h := f.hub
 	f.hasStarted, f.isHealthy, f.retry, f.lastUpdateTime = true, true, eventloop.Retry{}, h.loop.GetTime()
+	h.contactTimes[f.node] = f.lastUpdateTime
 	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
 		f.timeoutCount = 0
 	}

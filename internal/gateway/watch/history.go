@@ -185,7 +185,7 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 		if isValid {
 			h.statistics.HistoryEvents += uint64(len(reply.Events))
 			s.updateReadWidth(&request, reply)
-			s.FillGap(g, reply.Events, reply.Through)
+			s.FillGap(g, reply.Events, reply.Through, t.hints.estimateDeliveryCount())
 			// An eviction must not come between the last necessary reply and its delivery.
 			t.mergeEvents()
 		} else if t.isIndexedReplay() {

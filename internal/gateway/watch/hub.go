@@ -130,7 +130,7 @@ type Statistics struct {
 	// UnreadBytes is the size of responses that clients have not read.
 	UnreadBytes int64
 
-	DeliveredEvents, ExpiredWatches, HistoryReads, HistoryEvents, FeedGaps, Suspensions, Demands uint64
+	DeliveredEvents, ExpiredWatches, HistoryReads, HistoryEvents, FeedGaps, Suspensions, Demands, ReplayDelays uint64
 }
 
 // Hub serves all watches of one gateway.
@@ -154,6 +154,8 @@ type Hub struct {
 	demands       *demandQueue
 	bounds        *boundQueue
 	failoverTimer *eventloop.Timer
+	// contactTimes has the time of the last update or suspicion of each node with a feed.
+	contactTimes map[domain.NodeID]time.Duration
 
 	changedTopics []*topic
 	scheduleMerge func()
@@ -191,6 +193,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
 		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demands: newDemandQueue(loop),
+		contactTimes: map[domain.NodeID]time.Duration{},
 		sharedEvents: map[sharedEventKey]*sharedEvent{}, indexedReplays: flowcontrol.TokenBucket{Capacity: maxIndexedReplayRate},
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
@@ -202,7 +205,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
-	h.fetcher, h.bounds = NewRevisionFetcher(revisions), newBoundQueue(h)
+	h.fetcher, h.bounds = NewRevisionFetcher(revisions.FetchRevision), newBoundQueue(h)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {

@@ -129,6 +129,7 @@ func (w *watcher) waitForPace() bool {
 		return false
 	}
 	w.state, w.topic.sample.isNeeded = statePaced, true
+	w.topic.hub.statistics.ReplayDelays++
 	// The delay ignores the tokens of new events, whose surplus would be lost during a long one.
 	const maxDelay = 20 * time.Millisecond
 	p.timer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)

@@ -11,15 +11,15 @@ const maxOpenFetchCount = 32
 // RevisionFetcher makes sequencer reads cancellable. During an outage of the coordinators, those of closed streams
 // and lists would otherwise accumulate.
 type RevisionFetcher struct {
-	revisions RevisionSource
+	fetch     func(done func(domain.Revision))
 	openCount int
 	// waiting holds the callbacks of the next read, or is nil.
 	waiting *list.List
 }
 
-// NewRevisionFetcher returns a fetcher that reads from revisions.
-func NewRevisionFetcher(revisions RevisionSource) *RevisionFetcher {
-	return &RevisionFetcher{revisions: revisions}
+// NewRevisionFetcher returns a fetcher that reads with fetch.
+func NewRevisionFetcher(fetch func(done func(domain.Revision))) *RevisionFetcher {
+	return &RevisionFetcher{fetch: fetch}
 }
 
 // RevisionFetch is one callback of a read. The zero value is none.
@@ -45,7 +45,7 @@ func (f *RevisionFetcher) startRead() {
 	}
 	f.waiting = nil
 	f.openCount++
-	f.revisions.FetchRevision(func(revision domain.Revision) {
+	f.fetch(func(revision domain.Revision) {
 		f.openCount--
 		for callbacks.Len() > 0 {
 			callbacks.Remove(callbacks.Front()).(func(domain.Revision))(revision)

@@ -14,6 +14,9 @@ const (
 	// The time between two measurements is random around meanInterval. A fixed one could stay in phase
 	// with the period of a CPU or disk quota, and never see its stalls.
 	meanInterval = 100 * time.Millisecond
+	// idleMeanInterval applies while a node has no log writes, and is below the two limits. Each measurement costs it a wake-up.
+	idleMeanInterval                      = 500 * time.Millisecond
+	maxIdleLatency, maxIdleLargeValueRate = 3 * time.Millisecond, 1 << 10
 )
 
 // Log is the part of *rafthost.Host that a Meter uses.
@@ -39,7 +42,11 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 	m := &Meter{loop: loop, view: view, log: log}
 	loop.StartTask(func(task *eventloop.Task) {
 		for {
-			dueTime := loop.GetTime() + meanInterval/2 + time.Duration(loop.Random.Int64N(int64(meanInterval)))
+			interval := meanInterval
+			if m.IsIdle() {
+				interval = idleMeanInterval
+			}
+			dueTime := loop.GetTime() + interval/2 + time.Duration(loop.Random.Int64N(int64(interval)))
 			task.Sleep(dueTime - loop.GetTime())
 			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime)
 			m.measureDisk()
@@ -47,6 +54,12 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 		}
 	})
 	return m
+}
+
+// IsIdle reports whether the node has had no recent log writes, large values or pauses.
+func (m *Meter) IsIdle() bool {
+	now := m.loop.GetTime()
+	return m.disk.getMean(now) == 0 && m.cpu.getMean(now) < maxIdleLatency && m.largeValueRate < maxIdleLargeValueRate
 }
 
 // GetSample returns the current latencies.

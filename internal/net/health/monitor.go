@@ -43,6 +43,8 @@ type Sequencer interface {
 type Monitor struct {
 	*Prober
 	sequencer Sequencer
+	// Meter may be nil. A node that it does not show as idle checks the sequencer in each checkInterval, which gives it its tick.
+	Meter *Meter
 }
 
 // StartMonitor starts the checks of an idle node. needsShards is true for a gateway and for a coordinator. A node with
@@ -50,11 +52,13 @@ type Monitor struct {
 func StartMonitor(prober *Prober, sequencer Sequencer, needsShards, readsSequencer bool) *Monitor {
 	m := &Monitor{Prober: prober, sequencer: sequencer}
 	m.needsShards = needsShards
+	var age time.Duration
 	m.loop.RunEvery(checkInterval, func() {
 		if needsShards {
 			m.pingNextPeer()
 		}
-		if !readsSequencer {
+		if age += checkInterval; !readsSequencer && (age > m.coordinatorDelay || m.Meter == nil || !m.Meter.IsIdle()) {
+			age = 0
 			m.checkSequencer()
 		}
 	})

@@ -39,6 +39,8 @@ const (
 	// A node with a disk pings at least 1/pingedLinkDivisor of its links in a tick. A coordinator loses the connections of all nodes
 	// when they join, and would otherwise report them as unreachable for half a minute. Gateways are too many for that rate.
 	pingedLinkDivisor = 30
+	// Prober.coordinatorDelay is this multiple of cluster.GetMinRetryInterval, in whole seconds: zero below 250 nodes.
+	coordinatorDelayFactor, maxCoordinatorDelay = 4, 4 * time.Second
 	// unreachableLatency is the latency from which the node reports a peer or the sequencer as unreachable.
 	unreachableLatency = 1500 * time.Millisecond
 	// relayCandidateCount is the number of further relays that each ping tries while none is fast.
@@ -86,6 +88,8 @@ type Prober struct {
 	pingedCount int
 	// isCoordinator is true while state lists the node as one. That may outlast its role.
 	isCoordinator bool
+	// coordinatorDelay lengthens the interval of the checks and pings that the coordinators get from a healthy storage node.
+	coordinatorDelay time.Duration
 	// sampleIndex is the link that pingNextPeer selected last.
 	sampleIndex int
 	// Until surveyEnd, all links are kept below maxAge.
@@ -193,6 +197,9 @@ func (p *Prober) updateLinks() {
 	raftPeers := ListPeers(p.state, p.loop.ID)
 	coordinators := slices.Concat(listSequencerNodes(p.state), listNodes(p.state, func(shard cluster.Shard) bool { return shard.ID == domain.CatalogShard }))
 	p.isCoordinator = slices.Contains(coordinators, p.loop.ID)
+	if p.coordinatorDelay = 0; !p.probesAllNodes() {
+		p.coordinatorDelay = min(coordinatorDelayFactor*cluster.GetMinRetryInterval(len(p.state.Nodes)), maxCoordinatorDelay).Truncate(checkInterval)
+	}
 	nodes := slices.Concat(coordinators, raftPeers)
 	for _, shard := range p.state.Shards {
 		for _, replica := range shard.Replicas {
@@ -218,7 +225,7 @@ func (p *Prober) updateLinks() {
 			if slices.Contains(raftPeers, node) {
 				l.maxAge = maxAge / 2
 			} else if slices.Contains(coordinators, node) {
-				if l.maxAge = maxAge; !p.probesAllNodes() {
+				if l.maxAge = maxAge + p.coordinatorDelay; !p.probesAllNodes() {
 					l.minPingAge = cluster.GetMinRetryInterval(len(p.state.Nodes))
 				}
 			}

@@ -81,6 +81,38 @@ func TestStorageNodePingsOnlyCoordinatorsRaftPeersAndCalledNodes(t *testing.T) {
 	require.Zero(t, node.Loop.GetPath(20).Silence)
 }
 
+// countingSequencer counts the checks of a Monitor.
+type countingSequencer struct {
+	idleSequencer
+	checkCount *int
+}
+
+func (s countingSequencer) Advance(domain.Revision, func()) { *s.checkCount++ }
+
+func TestIdleStorageNodeOfALargeClusterRarelyContactsTheCoordinators(t *testing.T) {
+	const seconds = 20
+	for nodeCount, expectedInterval := range map[int]int{200: 1, 1000: 5} {
+		w, view, checkCount, pingCount := world.New(1), cluster.NewView(), 0, 0
+		t.Cleanup(w.Close)
+		catalog := cluster.Shard{ID: domain.CatalogShard, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 1)}}}
+		view.Publish(&cluster.State{Version: 1, Nodes: make([]cluster.Node, nodeCount), Shards: []cluster.Shard{catalog}})
+		w.StartNode(1)
+		w.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
+			if to == 1 {
+				pingCount++
+			}
+			return true
+		}
+		node := w.StartNode(2)
+		node.Run(func() {
+			StartMonitor(StartProber(node.Loop, view), countingSequencer{checkCount: &checkCount}, false, false).Meter = StartMeter(node.Loop, view, &countingLog{})
+		})
+		w.RunFor(seconds*time.Second + tickInterval)
+		require.Equal(t, seconds/expectedInterval, checkCount, "%d nodes", nodeCount)
+		require.InDelta(t, seconds/expectedInterval, pingCount, 3, "%d nodes", nodeCount)
+	}
+}
+
 func TestCoordinatorOfALargeClusterSoonConfirmsAllLinksAfterADisconnect(t *testing.T) {
 	const nodeCount = 900
 	w, view := world.New(1), cluster.NewView()

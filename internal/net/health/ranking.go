@@ -21,7 +21,7 @@ const (
 	RankFollower Rank = 1 << iota
 	// RankOtherZone costs packets: a zone has few of the nodes, so a batch within it needs few.
 	RankOtherZone
-	// RankCold marks a node that has yet to fill its cache.
+	// RankCold marks a node that has yet to fill its cache, or to catch up with its logs.
 	RankCold
 	// RankSlow marks a node that is relayed, that the controller has found slow, or whose replies are late.
 	RankSlow
@@ -37,6 +37,9 @@ const (
 func RankNode(loop *eventloop.Loop, state *cluster.State, node domain.NodeID) Rank {
 	peer := loop.GetPeer(node)
 	rank := rankLatencyStep * Rank(peer.GetPath().GetLatency()/LatencyStep)
+	if peer.ColdUntil != 0 && loop.GetTime() < peer.ColdUntil {
+		rank |= RankCold
+	}
 	switch {
 	case peer.GetPath().IsSilent():
 		return rank | RankSilent | RankSlow

@@ -263,7 +263,7 @@ func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
 	w.monitor.startSurvey()
 	w.queriedEnd = w.loop.GetTime() + answerLifetime
 	maxScore := max(max(w.monitor.getMaxScore(slow), w.pauses.getMaxScore())+w.monitor.getMaxScore(unreachable), w.peakScore)
-	if w.isWithdrawn {
+	if w.isWithdrawn || w.monitor.view.GetState().Version == 0 { // Without the catalog, no shard is known to be reachable.
 		maxScore = math.MaxInt64
 	} else if w.loop.GetTime() < w.unhealthyEnd {
 		maxScore = max(maxScore, flappingScore)

@@ -51,3 +51,23 @@ func TestGatewayWithdrawsOnlyIfANewShardIsUnreachable(t *testing.T) {
 		require.True(t, checkWithdrawal(seed, time.Hour), "seed %d", seed)
 	}
 }
+
+func TestGatewayWithoutCatalogAttractsNoClients(t *testing.T) {
+	const gateway, startingGateway, deadNode domain.NodeID = 1, 2, 3
+	w := world.New(1)
+	defer w.Close()
+	startGateway := func(id, other domain.NodeID, view *cluster.View) *Withdrawal {
+		node, withdrawal := w.StartNode(id), &Withdrawal{}
+		node.Run(func() {
+			monitor := StartMonitor(StartProber(node.Loop, view), idleSequencer{}, true, true)
+			withdrawal.Start(monitor, func() []domain.NodeID { return []domain.NodeID{other} })
+		})
+		return withdrawal
+	}
+	view := cluster.NewView()
+	withdrawal := startGateway(gateway, startingGateway, view)
+	view.Publish(&cluster.State{Version: 1, Shards: []cluster.Shard{{ID: 1, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, deadNode)}}}}})
+	require.False(t, w.RunUntil(10*time.Second, withdrawal.IsWithdrawn), "without another gateway")
+	startGateway(startingGateway, gateway, cluster.NewView())
+	require.False(t, w.RunUntil(10*time.Second, withdrawal.IsWithdrawn), "beside a gateway that knows no shard")
+}

@@ -9,17 +9,17 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Pages and history share the node's network link with point requests and feeds. TCP divides a
 // saturated link by connection, so bulk replies from many nodes would starve the one connection that
 // carries a busy shard. The bulk window therefore bounds the bytes of all requested replies, and
-// adapts to the latency of point requests. journal/bulk-window.md has the measurements.
-var bulkLimitOptions = flowcontrol.AdaptiveOptions{
-	Min: wire.MaxPageBytes, Resting: 4 * wire.MaxPageBytes, Initial: 1 << 30, Max: 1 << 30, BackoffFactor: 0.6, GrowthFactor: 1.3,
-	ToleratedLatency: 12 * time.Millisecond, // half of the SLO of a read, which also waits for a tick and a worker
-	MinSampleCount:   10,
+// adapts to the latency of point requests. journal/delay-limit.md has the measurements.
+var bulkLimitOptions = flowcontrol.DelayOptions{
+	Min: wire.MaxPageBytes, Resting: 4 * wire.MaxPageBytes, Max: 1 << 30, BackoffFactor: 0.6, GrowthFactor: 1.3,
+	Quantile: 0.5, MinToleratedDelay: 3 * time.Millisecond, MaxToleratedDelay: 6 * time.Millisecond, MinSampleCount: 10,
 }
 
 const (
@@ -56,7 +56,7 @@ const replayWeight = 4
 // bulkWindow admits the calls with large replies. The lists of a class get equal bytes.
 type bulkWindow struct {
 	loop  *eventloop.Loop
-	limit *flowcontrol.AdaptiveLimit
+	limit *flowcontrol.DelayLimit
 	// usedBytes is the charge of the open calls.
 	usedBytes [bulkClassCount]int64
 	// openCounts has the number of open calls to each node.
@@ -67,7 +67,19 @@ type bulkWindow struct {
 	timer  *eventloop.Timer
 	// The replies of scans and of history reads each have a fill ratio.
 	scanFillRatio, filteredFillRatio, changesFillRatio float64
+	statistics                                         BulkStatistics
 }
+
+// BulkStatistics describe the calls with large replies.
+type BulkStatistics struct {
+	WindowBytes int64
+	ReplyBytes  uint64
+	// WindowTimes are the waits for the window, and ReplyTimes those for the replies.
+	WindowTimes, ReplyTimes measure.Histogram
+}
+
+// GetBulkStatistics returns the current gauges and counters.
+func (c *Client) GetBulkStatistics() BulkStatistics { return c.bulk.statistics }
 
 type bulkFlow struct {
 	shard domain.ShardID
@@ -89,7 +101,8 @@ type bulkCall struct {
 	affinity uint64
 	send     func()
 	node     domain.NodeID
-	sendTime time.Duration
+	// queueTime is when start was called.
+	queueTime, sendTime time.Duration
 	// hasWaited is set if start returned before send ran.
 	hasWaited bool
 	// item is queued while the call waits, and chargedBytes is set while it is open.
@@ -100,7 +113,7 @@ type bulkCall struct {
 func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
 	return &bulkWindow{
 		loop: loop, openCounts: map[domain.NodeID]int{}, pageQueues: map[pageQueueKey]*pageQueue{}, scanFillRatio: 1, filteredFillRatio: 1, changesFillRatio: 1,
-		limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()),
+		limit: flowcontrol.NewDelayLimit(bulkLimitOptions, signalCount, loop.GetTime()),
 	}
 }
 
@@ -140,7 +153,7 @@ func (c *bulkCall) start(send func()) {
 		send()
 		return
 	}
-	c.send = send
+	c.send, c.queueTime = send, c.window.loop.GetTime()
 	c.item = c.window.queues[c.class].Push(c.flow, 1+c.estimateReplyBytes()/c.weight, c)
 	c.window.admitCalls()
 	c.hasWaited = c.item.IsQueued()
@@ -154,6 +167,7 @@ func (c *bulkCall) setNode(node domain.NodeID) {
 }
 
 func (c *bulkCall) open() {
+	c.window.statistics.WindowTimes.AddDuration(c.window.loop.GetTime() - c.queueTime)
 	c.addCharge(c.estimateReplyBytes())
 	c.send()
 }
@@ -176,6 +190,8 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 		return
 	}
 	if reply != nil && reply.GetHeader().Status == wire.StatusOK {
+		c.window.statistics.ReplyTimes.AddDuration(c.window.loop.GetTime() - c.sendTime)
+		c.window.statistics.ReplyBytes += uint64(wire.GetPageBytes(reply))
 		*c.fillRatio += fillRatioGain * (min(float64(wire.GetPageBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
 	}
 	c.window.openCounts[c.node]--
@@ -186,6 +202,7 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 func (w *bulkWindow) admitCalls() {
 	limit := int64(w.limit.GetLimit(w.loop.GetTime()))
 	usedBytes, isFull := int64(0), false
+	w.statistics.WindowBytes = limit
 	for class := range bulkClassCount {
 		queue, classLimit := &w.queues[class], limit-usedBytes
 		if class == classUrgent {
@@ -206,8 +223,7 @@ func (w *bulkWindow) admitCalls() {
 func (w *bulkWindow) recordLatency(latency time.Duration, isWrite bool) {
 	signal := signalReads
 	if isWrite {
-		// The SLO of a write is twice that of a read.
-		signal, latency = signalWrites, latency/2
+		signal = signalWrites
 	}
 	w.limit.AddSample(w.loop.GetTime(), signal, latency)
 }

@@ -122,7 +122,6 @@ func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 	s.readDelay = 70 * time.Millisecond
 	s.startScanners(firstSpan, 20)
 	s.measureSteadyState()
-	// The window is smaller only while it measures the baseline, for four intervals of each period.
 	var limitedTime time.Duration
 	for range flowcontrol.BaselinePeriod / time.Millisecond {
 		s.RunFor(time.Millisecond)
@@ -130,7 +129,22 @@ func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 			limitedTime += time.Millisecond
 		}
 	}
-	require.LessOrEqual(t, limitedTime, 4*flowcontrol.AdjustmentInterval)
+	require.Zero(t, limitedTime)
+}
+
+func TestPagesFillADistantLinkDespiteJitter(t *testing.T) {
+	s := startSharedLink(t)
+	getQueueTime := s.GetExtraDelay
+	s.readDelay, s.GetExtraDelay = 0, func(from, to domain.NodeID, message wire.Message) time.Duration {
+		if _, isPage := message.(*wire.ScanRequest); isPage {
+			return 40 * time.Millisecond
+		}
+		// The host withholds the CPU of the gateway for 25 ms in every 230.
+		return getQueueTime(from, to, message) + max(25*time.Millisecond-s.GetTime()%(230*time.Millisecond), 0)
+	}
+	s.startScanners(firstSpan, 200)
+	_, utilization := s.measureSteadyState()
+	require.Greater(t, utilization, 0.7)
 }
 
 func TestFrozenShardDoesNotHoldTheBulkWindow(t *testing.T) {

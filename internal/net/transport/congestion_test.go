@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -53,6 +55,29 @@ func TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements(t *testing.T) {
 	received, _ := io.ReadAll(peer) // The connection may end with a reset.
 	require.NotEmpty(t, received)
 	require.LessOrEqual(t, bytes.Count(received, acknowledgementFrame), 1+int(time.Since(startTime)/time.Second))
+}
+
+func TestFewOfManySilentConnectionsCloseBeforeTheForcedClose(t *testing.T) {
+	const connectionCount = 200
+	node, silentCloses := startNode(t, 1, ""), flowcontrol.TokenBucket{Capacity: maxSilentCloseBurst}
+	var connections []*connection
+	for range connectionCount {
+		connections = append(connections, node.newConnection())
+		connections[len(connections)-1].recordSend()
+	}
+	closedCounts := map[int]int{}
+	for check := 1; check <= forcedCloseCheckCount; check++ {
+		silentCloses.Refill(time.Duration(check)*checkInterval, silentCloseRate)
+		connections = slices.DeleteFunc(connections, func(c *connection) bool {
+			c.checkLiveness(&silentCloses)
+			return c.ctx.Err() != nil
+		})
+		closedCounts[check] = connectionCount - len(connections)
+	}
+	require.Zero(t, closedCounts[maxSilentCheckCount-1])
+	require.InDelta(t, maxSilentCloseBurst, closedCounts[maxSilentCheckCount], 1)
+	require.InDelta(t, maxSilentCloseBurst+2*silentCloseRate, closedCounts[maxSilentCheckCount+int(2*time.Second/checkInterval)], 1)
+	require.Equal(t, connectionCount, closedCounts[forcedCloseCheckCount])
 }
 
 func TestRedialRateIsBoundedOverAllPeers(t *testing.T) {

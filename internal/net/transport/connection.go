@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 const (
@@ -27,6 +29,12 @@ const (
 	maxSilentCheckCount       = 20
 	// overdueCheckCount is the silence by which a healthy peer's acknowledgement has arrived.
 	overdueCheckCount = acknowledgementCheckCount + 2
+
+	// If many connections are silent, the node's own link is probably congested, and each closed one adds a handshake, resent
+	// requests and new feeds. After maxSilentCloseBurst of them, it therefore closes silentCloseRate a second, and
+	// those that have been silent for forcedCloseCheckCount checks.
+	maxSilentCloseBurst, silentCloseRate = 32, 5
+	forcedCloseCheckCount                = 4 * maxSilentCheckCount
 
 	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists.
 	keepAlivePeriod = 5 * time.Minute
@@ -269,6 +277,7 @@ func (d *Driver) monitorConnections() {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	var connections []*connection
+	silentCloses := flowcontrol.TokenBucket{Capacity: maxSilentCloseBurst}
 	for {
 		select {
 		case <-ticker.C:
@@ -278,15 +287,16 @@ func (d *Driver) monitorConnections() {
 		d.mutex.Lock()
 		connections = slices.AppendSeq(connections[:0], maps.Keys(d.connections))
 		d.mutex.Unlock()
+		silentCloses.Refill(d.GetTime(), silentCloseRate)
 		for _, c := range connections {
-			c.checkLiveness()
+			c.checkLiveness(&silentCloses)
 			c.checkIdleness()
 		}
 		clear(connections)
 	}
 }
 
-func (c *connection) checkLiveness() {
+func (c *connection) checkLiveness(silentCloses *flowcontrol.TokenBucket) {
 	// A throttled reader sees neither the peer's messages nor its acknowledgements.
 	isThrottled := c.throttle.isProlonged(c.driver.GetTime())
 	if isThrottled || countCheck(&c.unacknowledgedCheckCount) >= acknowledgementCheckCount {
@@ -295,9 +305,13 @@ func (c *connection) checkLiveness() {
 	if isThrottled {
 		return
 	}
-	if count := countCheck(&c.silentCheckCount); count >= maxSilentCheckCount {
+	switch count := countCheck(&c.silentCheckCount); {
+	case count >= forcedCloseCheckCount:
 		c.cancel(errSilent)
-	} else if count == overdueCheckCount && c.id.isBulk {
+	case count >= maxSilentCheckCount && silentCloses.GetDelay(silentCloseRate) == 0:
+		silentCloses.Take(1)
+		c.cancel(errSilent)
+	case count == overdueCheckCount && c.id.isBulk:
 		c.driver.Post(func() { c.driver.sendLargePacket(c.id.peer) })
 	}
 }

@@ -19,6 +19,9 @@ const (
 	ScrubBytesPerSecond = 32 << 20
 	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
 	scrubDelayFactor = 10
+	// Each database waits for a random time of up to 1/checkpointDelayDivisor of the interval. Its checkpoint
+	// syncs several files, and the checkpoints of many small databases would otherwise delay the log together.
+	checkpointDelayDivisor = 50
 )
 
 // scrubTargets are the replicas of a node.
@@ -74,6 +77,7 @@ func (s *Scrubber) runPasses(task *eventloop.Task) {
 		}
 		shouldCompare := startTime >= nextComparisonTime
 		for _, target := range s.targets.ListComparers() {
+			task.Sleep(time.Duration(s.loop.Random.Float64() * float64(s.interval/checkpointDelayDivisor)))
 			if !failpoint.IsEnabled("no-scrub") && s.verifyDatabase(task, target.replica.GetDatabase()) && (shouldCompare || target.replica.IsDisputed()) {
 				target.RequestComparison()
 			}

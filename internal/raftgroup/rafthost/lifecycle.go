@@ -1,8 +1,10 @@
 package rafthost
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -117,7 +119,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 	}
 }
 
-func (h *Host) startDisk(task *eventloop.Task) (err error) {
+func (h *Host) startDisk(task *eventloop.Task) error {
 	if err := h.forkArchiver.moveLastFork(); err != nil {
 		return err
 	}
@@ -126,18 +128,9 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		h.loop.Logger.Error("the end of the log is damaged; its replicas vote only after they have caught up", "error", string(description))
 		h.store.Alarms.RaiseAlarm(0, cluster.AlarmDamagedLog, string(description))
 	}
-	var inUse []string
-	for _, record := range h.store.ListReplicas() {
-		var opened *raftstore.Database
-		task.RunInBackground(func() { opened, err = h.store.OpenDatabase(record) })
-		if raftstore.IsDamage(err) {
-			h.groups.GetRebuilder().StartRebuild(record, err)
-		} else if err != nil {
-			return err
-		} else if err := h.groups.AddGroup(opened); err != nil {
-			return err
-		}
-		inUse = append(inUse, record.GetDirectoryName())
+	inUse, err := h.openReplicas(task)
+	if err != nil {
+		return err
 	}
 	h.checkDisk(task)
 	if h.isStopping() {
@@ -153,6 +146,32 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		group.StartElections()
 	}
 	return nil
+}
+
+// openReplicas starts the group or the rebuild of each stored replica, and returns their directories. An open is a chain of
+// small reads and syncs, each of which is slow while other nodes load their caches from the same disk, so several overlap.
+func (h *Host) openReplicas(task *eventloop.Task) (directoryNames []string, err error) {
+	const maxOpenCount = 8
+	for records := range slices.Chunk(h.store.ListReplicas(), maxOpenCount) {
+		databases, errs := make([]*raftstore.Database, len(records)), make([]error, len(records))
+		task.RunParallel(len(records), func(child *eventloop.Task, index int) {
+			child.RunInBackground(func() { databases[index], errs[index] = h.store.OpenDatabase(records[index]) })
+		})
+		for index, record := range records {
+			if raftstore.IsDamage(errs[index]) {
+				h.groups.GetRebuilder().StartRebuild(record, errs[index])
+			} else if errs[index] != nil {
+				err = cmp.Or(err, errs[index])
+			} else {
+				err = cmp.Or(err, h.groups.AddGroup(databases[index])) // After an error too, so that stopDisk closes the database.
+			}
+			directoryNames = append(directoryNames, record.GetDirectoryName())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return directoryNames, nil
 }
 
 func (h *Host) stopDisk(task *eventloop.Task) {

@@ -70,6 +70,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 		writeCalls(w, taken.calls)
 		writePointReads(w, taken.PointReads)
 		writeAdmission(w, taken.Gateway, taken.frontend)
+		writeListWaits(w, taken.Gateway, &taken.Bulk)
 		writeWatches(w, taken.Gateway.Watch, taken.WatchLag)
 	}
 	if taken.Controller != nil {

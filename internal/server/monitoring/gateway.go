@@ -1,9 +1,11 @@
 package monitoring
 
 import (
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 func writeAdmission(w writer, lists *gateway.Statistics, calls frontend.Statistics) {
@@ -15,6 +17,15 @@ func writeAdmission(w writer, lists *gateway.Statistics, calls frontend.Statisti
 	w.writeGauge("list_scans_running", "Scans that the gateway has sent to shards.", float64(lists.RunningScans))
 	w.writeGauge("list_memory_bytes", "Memory that lists hold or have reserved.", float64(lists.ListBytes))
 	w.writeCounter("lists_aborted_total", "Lists ended because their client did not read while memory was short.", lists.AbortedLists)
+}
+
+func writeListWaits(w writer, lists *gateway.Statistics, bulk *shardclient.BulkStatistics) {
+	w.writeStages("list_stage_duration_seconds", "Time that long lists and history reads spend in each stage.", map[string]*measure.Histogram{
+		"start": &lists.StartTimes, "admission": &lists.AdmissionTimes, "window": &bulk.WindowTimes, "replica": &bulk.ReplyTimes,
+		"header": &lists.HeaderTimes, "first_chunk": &lists.FirstChunkTimes,
+	})
+	w.writeGauge("bulk_window_bytes", "Limit of the requested pages and history.", float64(bulk.WindowBytes))
+	w.writeCounter("bulk_reply_bytes_total", "Stored size of the received pages and history.", bulk.ReplyBytes)
 }
 
 func writeWatches(w writer, watches watch.Statistics, lag watch.Lag) {
@@ -32,6 +43,7 @@ func writeWatches(w writer, watches watch.Statistics, lag watch.Lag) {
 	w.writeCounter("watch_demands_total", "Requests to a shard to close a revision for a watch.", watches.Demands)
 	w.writeCounter("watch_history_reads_total", "Reads of stored history for watches that are behind.", watches.HistoryReads)
 	w.writeCounter("watch_history_events_total", "Events that those reads returned.", watches.HistoryEvents)
+	w.writeCounter("watch_replay_delays_total", "Times that the pace has delayed a replay, each for 1 to 20 ms.", watches.ReplayDelays)
 	w.writeCounter("watch_feed_gaps_total", "Times that a feed has missed events.", watches.FeedGaps)
 	w.writeCounter("watch_suspensions_total", "Times that watches have released their feeds for lack of memory.", watches.Suspensions)
 }

@@ -61,6 +61,9 @@ func writeShards(w writer, service *replica.Statistics) {
 	w.writeStages("round_stage_duration_seconds", "Time that a round of writes spends in each stage.", map[string]*measure.Histogram{
 		"queue": &service.Rounds.Queue, "sequencer": &service.Rounds.Allocation, "commit": &service.Rounds.Commit,
 	})
+	w.writeStages("scan_stage_duration_seconds", "Time that a scan or a history read spends in each stage.", map[string]*measure.Histogram{
+		"queue": &service.Scans.Queue, "read": &service.Scans.Read, "pacer": &service.Scans.Pacer,
+	})
 	for _, replica := range service.Replicas {
 		w := w.addLabel("shard", fmt.Sprint(replica.Shard))
 		w.writeGauge("replica_closed_revision_lag_seconds", "Time that a scan or a feed has waited for a revision to close.", replica.ClosedLag.Seconds())

@@ -142,7 +142,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.self.HasRole(cluster.RoleGateway) {
 		n.reader = pointread.NewReader(loop, n.View, n.Sequencer, n.Shards)
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
-			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, StartRevisionReads: n.Sequencer.StartAllocation,
+			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, FetchRevisionPromptly: n.Sequencer.ReadPromptly,
 			Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
 		n.Erasure = &erasure.Driver{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer}
@@ -150,6 +150,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	}
 	isGateway := n.Gateway != nil
 	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.self.HasRole(cluster.RoleCoordinator), isGateway)
+	n.monitor.Meter = n.meter
 	if isGateway {
 		n.Withdrawal.Start(n.monitor, n.listOtherGateways)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -24,6 +25,7 @@ type Statistics struct {
 	Gateway    *gateway.Statistics
 	PointReads *pointread.Statistics
 	WatchLag   watch.Lag
+	Bulk       shardclient.BulkStatistics
 	Controller *clusterstatus.Statistics
 	// LargeValueBytes is that of the shard client.
 	LargeValueBytes int64
@@ -35,7 +37,7 @@ type Statistics struct {
 func (n *Node) GetStatistics() Statistics {
 	statistics := Statistics{IsReady: n.CheckReadiness() == nil, State: n.View.GetState(), Sequencer: n.Sequencer.GetStatistics()}
 	if n.Shards != nil {
-		statistics.LargeValueBytes = n.Shards.GetLargeValueBytes()
+		statistics.LargeValueBytes, statistics.Bulk = n.Shards.GetLargeValueBytes(), n.Shards.GetBulkStatistics()
 	}
 	if n.Host != nil {
 		statistics.Host, statistics.Shards = new(n.Host.GetStatistics()), new(n.service.GetStatistics())

@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 )
+
+// initialDescriptorCount takes 64 KiB of the kernel's memory.
+const initialDescriptorCount = 8192
 
 // descriptorBudget divides the limit on open files. At least 5/32 of it remain for established peer connections, the
 // log and the files that databases write.
@@ -24,4 +29,12 @@ func divideDescriptors(self *config.Node) (descriptorBudget, error) {
 		budget.clientConnections -= budget.tableFiles
 	}
 	return budget, nil
+}
+
+// growDescriptorTable makes the kernel's table hold count descriptors. Linux otherwise doubles it during an open,
+// which then waits 20 to 40 ms for an RCU grace period, and may be part of a write of the log.
+func growDescriptorTable(count int) {
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, count-1); err == nil {
+		_ = unix.Close(descriptor) // It is a duplicate.
+	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/net/transport"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
@@ -114,6 +115,7 @@ func Run(ctx context.Context, options Options) error {
 	if p.descriptors, err = divideDescriptors(self); err != nil {
 		return err
 	}
+	go growDescriptorTable(min(p.descriptors.tableFiles, initialDescriptorCount))
 	loaded, err := loadCredentials(options, self, p.logger)
 	if err != nil {
 		return err
@@ -224,6 +226,9 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	}
 	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
 	options.Shard.LoadConcurrency, options.Shard.LoadStepCount = max(runtime.GOMAXPROCS(0)*7/8, 1), 16
+	contention := contentionMeter{root: os.DirFS("/")}
+	options.Shard.IsCPUContended = func() bool { return contention.checkContention(time.Now(), measure.ReadCPUTime) }
+	options.Shard.IsCPUContended() // This starts the first window.
 	options.GetCPUPercent = p.cpu.getPercent
 	options.Shard.ScanConcurrency, options.Shard.ReadAheadBytes = min(max(runtime.GOMAXPROCS(0)/2, 1), 8), min(budget.limit/32, 256<<20)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond

@@ -49,6 +49,8 @@ type Options struct {
 	RoundTrip, DiskDelay time.Duration
 	// Jitter is the mean of a further, heavy-tailed part of each round trip.
 	Jitter time.Duration
+	// PacketCost is the time that each sent or received packet takes of one network thread of its node, beside the loop.
+	PacketCost time.Duration
 	// ChargesCoordinators makes each batch of a coordinator last as long in simulated time as its code has taken on this machine.
 	ChargesCoordinators bool
 	// BalancerTrafficFactor is tuning.Balancer.TrafficFactor. Zero disables the balancer.
@@ -82,8 +84,8 @@ func Start(options Options) (*Cluster, error) {
 	if min(options.CoordinatorCount, options.GatewayCount, options.ShardCount) < 1 || options.StorageNodeCount < replicaCount {
 		return nil, fmt.Errorf("a cluster needs a coordinator, a gateway, a shard and %d storage nodes", replicaCount)
 	}
-	if min(options.RoundTrip, options.Jitter, options.DiskDelay) < 0 {
-		return nil, errors.New("the round trip, the jitter and the disk delay must not be negative")
+	if min(options.RoundTrip, options.Jitter, options.DiskDelay, options.PacketCost) < 0 {
+		return nil, errors.New("the round trip, the jitter, the disk delay and the packet cost must not be negative")
 	}
 	c := &Cluster{options: options, world: world.New(options.Seed), workload: workload{acknowledgedRevisions: map[string]domain.Revision{}}}
 	c.addRecords(cluster.RoleCoordinator, options.CoordinatorCount)

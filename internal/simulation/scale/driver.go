@@ -51,6 +51,8 @@ type link struct {
 	peer    domain.NodeID
 	frames  [][]byte
 	dueTick uint64
+	// dueKind is that of the first message with dueTick, to which the packet is attributed.
+	dueKind wire.Kind
 	// lastArrivalTime keeps the packets in order.
 	lastArrivalTime time.Duration
 }
@@ -80,7 +82,9 @@ type process struct {
 	wakeTime, busyTime time.Duration
 	// writerBusyTime is the end of the parallel writes, for which the model has one thread.
 	writerBusyTime time.Duration
-	pauses         pauseSchedule
+	// networkBusyTime is the end of the queued work of Options.PacketCost.
+	networkBusyTime time.Duration
+	pauses          pauseSchedule
 	// unchargedReadCount is the number of packets that the current batch has received.
 	unchargedReadCount int
 }
@@ -142,9 +146,12 @@ func (p *process) Send(to domain.NodeID, envelope wire.Envelope) {
 		dueTick += uint64(deferrable.GetDeferral())
 	}
 	if len(l.frames) == 0 {
-		l.dueTick, p.dirtyLinks = dueTick, append(p.dirtyLinks, l)
+		p.dirtyLinks = append(p.dirtyLinks, l)
 	}
-	l.dueTick, l.frames = min(l.dueTick, dueTick), append(l.frames, slices.Clone(encoded))
+	if len(l.frames) == 0 || dueTick < l.dueTick {
+		l.dueTick, l.dueKind = dueTick, envelope.Message.GetKind()
+	}
+	l.frames = append(l.frames, slices.Clone(encoded))
 }
 
 func (p *process) postEvent(event func()) {
@@ -253,10 +260,26 @@ func (p *process) flushLink(l *link, isParallel bool) {
 			w.Schedule(redialInterval, func() { p.postEvent(func() { p.loop.DeliverDisconnect(l.peer) }) })
 		}
 	default:
-		p.counters.countPacket(l.peer)
-		l.lastArrivalTime = max(l.lastArrivalTime, p.chargeWrite(isParallel)+p.cluster.drawLinkDelay())
-		w.Schedule(l.lastArrivalTime-p.GetTime(), func() { recipient.postEvent(deliver) })
+		p.counters.countPacket(l.peer, l.dueKind)
+		l.lastArrivalTime = max(l.lastArrivalTime, p.chargeNetwork(p.chargeWrite(isParallel))+p.cluster.drawLinkDelay())
+		w.Schedule(l.lastArrivalTime-p.GetTime(), func() {
+			if delay := recipient.chargeNetwork(w.GetTime()) - w.GetTime(); delay > 0 {
+				w.Schedule(delay, func() { recipient.postEvent(deliver) })
+			} else {
+				recipient.postEvent(deliver)
+			}
+		})
 	}
+}
+
+// chargeNetwork returns the time at which a packet from readyTime has passed the network thread.
+func (p *process) chargeNetwork(readyTime time.Duration) time.Duration {
+	cost := p.cluster.options.PacketCost
+	if cost == 0 {
+		return readyTime
+	}
+	p.networkBusyTime = max(p.networkBusyTime, p.GetTime()) + cost
+	return max(p.networkBusyTime, readyTime)
 }
 
 func (p *process) receivePacket(sender *process, clusterID uint64, frames [][]byte) {

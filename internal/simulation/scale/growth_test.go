@@ -54,7 +54,8 @@ func measurePhases(t *testing.T, shardCount int) map[string]Measurement {
 	c.StopNodes(false, IsInFirstZone)
 	measurePhase(phaseZoneDown, 2*time.Second, time.Second)
 	c.SetLoad(0, 0)
-	measurePhase(phaseIdleZoneDown, time.Second, 2*time.Second)
+	// At either size, the catalog records the lost nodes in up to three versions, 4 to 5.5 s after the loss.
+	measurePhase(phaseIdleZoneDown, 3*time.Second, 2*time.Second)
 	return phases
 }
 
@@ -86,7 +87,8 @@ func TestNoCostGrowsFasterThanTheCluster(t *testing.T) {
 	assert.Zero(t, healthy.TickCounts[0], "storage nodes without a tick under load")
 	roundRate := degraded.MessageRates["sequencer.relayRequest"]
 	assert.Less(t, countAttestationRequests(healthy), roundRate/100, "a healthy cluster needs no witnesses")
-	assert.Less(t, countAttestationRequests(degraded), 1.5*roundRate, "a round needs one request for its attestation")
+	assert.Less(t, countAttestationRequests(degraded), 1.1*roundRate, "a round needs one request for its attestation")
+	assert.Less(t, large[phaseZoneDown].Roles[cluster.RoleCoordinator].MessageRates["wire.GroupRequest"], 3.0*2*smallShardCount, "probes of shards whose leader is healthy")
 	assert.Greater(t, countAttestationRequests(degraded), roundRate/2)
 }
 

@@ -21,19 +21,21 @@ const printedKindCount = 10
 
 // counters cover one process since StartMeasurement. A packet is one write to a socket.
 type counters struct {
-	messageCounts          [256]int
-	packetCount, byteCount int
-	peers                  map[domain.NodeID]struct{}
-	maxBatchDuration       time.Duration
+	// messageCounts and packetCounts are by wire.Kind.
+	messageCounts, packetCounts [256]int
+	byteCount                   int
+	peers                       map[domain.NodeID]struct{}
+	maxBatchDuration            time.Duration
 	// maxBatchDuration and protocolDuration are real time, and the others are simulated time: of the loop, and of the parallel reads and writes.
 	protocolDuration, socketDuration, readerDuration, writerDuration time.Duration
 }
 
-func (c *counters) countPacket(peer domain.NodeID) {
+func (c *counters) countPacket(peer domain.NodeID, kind wire.Kind) {
 	if c.peers == nil {
 		c.peers = map[domain.NodeID]struct{}{}
 	}
-	c.packetCount, c.peers[peer] = c.packetCount+1, struct{}{}
+	c.packetCounts[kind]++
+	c.peers[peer] = struct{}{}
 }
 
 // measurement covers the whole cluster since StartMeasurement.
@@ -87,8 +89,8 @@ type Measurement struct {
 type RoleCosts struct {
 	NodeCount            int
 	PacketRate, ByteRate float64
-	// MessageRates is by the message's type.
-	MessageRates map[string]float64
+	// MessageRates is by the message's type, and PacketRates by the type of the message that made the packet due.
+	MessageRates, PacketRates map[string]float64
 	// MaxPeerCount is the most nodes to which one has sent a packet.
 	MaxPeerCount int
 	// ProtocolCores is the real time of all protocol code, per simulated second.
@@ -172,14 +174,13 @@ func (c *Cluster) GetMeasurement() Measurement {
 var roles = []cluster.Role{cluster.RoleCoordinator, cluster.RoleStorage, cluster.RoleGateway}
 
 func (c *Cluster) computeCosts(role cluster.Role, seconds float64) RoleCosts {
-	costs := RoleCosts{MessageRates: map[string]float64{}, TickCounts: map[time.Duration]int{}}
+	costs := RoleCosts{MessageRates: map[string]float64{}, PacketRates: map[string]float64{}, TickCounts: map[time.Duration]int{}}
 	for _, p := range c.processes {
 		if !p.record.HasRole(role) || p.state != stateRunning {
 			continue
 		}
 		costs.NodeCount++
 		costs.TickCounts[p.loop.GetTickInterval()]++
-		costs.PacketRate += float64(p.counters.packetCount) / seconds
 		costs.ByteRate += float64(p.counters.byteCount) / seconds
 		costs.ProtocolCores += p.counters.protocolDuration.Seconds() / seconds
 		costs.MaxLoopUtilization = max(costs.MaxLoopUtilization, (p.counters.protocolDuration+p.counters.socketDuration).Seconds()/seconds)
@@ -190,13 +191,15 @@ func (c *Cluster) computeCosts(role cluster.Role, seconds float64) RoleCosts {
 		for kind, count := range p.counters.messageCounts {
 			if count > 0 {
 				costs.MessageRates[c.kindNames[kind]] += float64(count) / seconds
+				costs.PacketRates[c.kindNames[kind]] += float64(p.counters.packetCounts[kind]) / seconds
+				costs.PacketRate += float64(p.counters.packetCounts[kind]) / seconds
 			}
 		}
 	}
 	return costs
 }
 
-// Print writes m as text, with the rates of each role as means of its nodes.
+// Print writes m as text, with the rates of each role as means of its nodes. Each type has its messages and its packets.
 func (m *Measurement) Print(output io.Writer) {
 	var packetRate, protocolCores float64
 	for _, role := range roles {
@@ -209,7 +212,7 @@ func (m *Measurement) Print(output io.Writer) {
 		kinds := slices.Sorted(maps.Keys(costs.MessageRates))
 		slices.SortStableFunc(kinds, func(a, b string) int { return cmp.Compare(costs.MessageRates[b], costs.MessageRates[a]) })
 		for _, kind := range kinds[:min(len(kinds), printedKindCount)] {
-			fmt.Fprintf(output, " %s=%.1f", kind, costs.MessageRates[kind]/nodeCount)
+			fmt.Fprintf(output, " %s=%.1f/%.1f", kind, costs.MessageRates[kind]/nodeCount, costs.PacketRates[kind]/nodeCount)
 		}
 		fmt.Fprintln(output)
 	}

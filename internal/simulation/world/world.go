@@ -4,7 +4,7 @@
 package world
 
 import (
-	"container/heap"
+	"bytes"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -51,10 +51,12 @@ type World struct {
 	GetExtraDelay func(from, to domain.NodeID, message wire.Message) time.Duration
 
 	now          time.Duration
-	events       eventHeap
+	events       eventQueue
 	eventSerial  uint64
 	nodes        map[domain.NodeID]*Node
 	lastArrivals map[[2]domain.NodeID]time.Duration
+	// encodingBuffer is reused, so that each message allocates its encoding once.
+	encodingBuffer []byte
 }
 
 // New returns a world with a reliable network of about 0.3 ms latency.
@@ -80,7 +82,7 @@ func (w *World) GetWallTime() time.Time {
 // Schedule runs action after delay, outside any node.
 func (w *World) Schedule(delay time.Duration, action func()) {
 	w.eventSerial++
-	heap.Push(&w.events, event{time: w.now + delay, serial: w.eventSerial, action: action})
+	w.events.pushEvent(event{time: w.now + delay, serial: w.eventSerial, action: action})
 }
 
 // RunUntil processes events until condition holds, and returns false if timeout passes first.
@@ -91,7 +93,7 @@ func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
 			w.now = deadline
 			return false
 		}
-		next := heap.Pop(&w.events).(event)
+		next := w.events.popEvent()
 		w.now = next.time
 		next.action()
 	}
@@ -119,11 +121,12 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, message))) {
 		return
 	}
-	data, err := codec.AppendInVersion(nil, from.Loop.GetActiveVersion(), &envelope)
-	if err != nil {
+	var err error
+	if w.encodingBuffer, err = codec.AppendInVersion(w.encodingBuffer[:0], from.Loop.GetActiveVersion(), &envelope); err != nil {
 		from.Halt(fmt.Errorf("send %T: %w", envelope.Message, err))
 		return
 	}
+	data := bytes.Clone(w.encodingBuffer)
 	if w.AlterMessage != nil {
 		w.AlterMessage(message, data)
 	}
@@ -172,28 +175,7 @@ func (w *World) drawLatency(from, to domain.NodeID) time.Duration {
 		return latency + w.DrawDuration(0, w.MaxDelay)
 	}
 	link := [2]domain.NodeID{from, to}
-	w.lastArrivals[link] = max(w.lastArrivals[link], w.now+latency)
-	return w.lastArrivals[link] - w.now
-}
-
-type event struct {
-	time   time.Duration
-	serial uint64
-	action func()
-}
-
-type eventHeap []event
-
-func (h eventHeap) Len() int          { return len(h) }
-func (h eventHeap) Swap(i, j int)     { h[i], h[j] = h[j], h[i] }
-func (h *eventHeap) Push(element any) { *h = append(*h, element.(event)) }
-
-func (h eventHeap) Less(i, j int) bool {
-	return h[i].time < h[j].time || (h[i].time == h[j].time && h[i].serial < h[j].serial)
-}
-
-func (h *eventHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+	arrival := max(w.lastArrivals[link], w.now+latency)
+	w.lastArrivals[link] = arrival
+	return arrival - w.now
 }

@@ -4,11 +4,15 @@ import (
 	"bufio"
 	"errors"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const writeBufferSize = 256 << 10
+
+// writeBuffers holds the buffers of closed files.
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
 
 // NewBufferedFS returns fs with large write buffers for Pebble's table and blob files, which Pebble
 // otherwise writes with two system calls per block. Other files are unchanged, and so is the
@@ -26,7 +30,9 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
 		return file, err
 	}
-	return &bufferedFile{file, bufio.NewWriterSize(file, writeBufferSize)}, nil
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	buffer.Reset(file)
+	return &bufferedFile{file, buffer}, nil
 }
 
 // bufferedFile supports what Pebble does with a new table: sequential writes, syncs and Close.
@@ -48,4 +54,12 @@ func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
-func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *bufferedFile) Close() (err error) {
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		f.buffer.Reset(nil)
+		writeBuffers.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}

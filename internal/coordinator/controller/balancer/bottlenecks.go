@@ -17,8 +17,8 @@ const (
 	// SustainedRoundCount is the number of monitoring rounds for which a resource must be near its limit,
 	// and keys must have had their traffic, before stored data is copied.
 	SustainedRoundCount = 10
-	// saturatedRoundCount replaces it for a CPU at saturatedUtilization while the whole cluster's load is new.
-	saturatedRoundCount  = 3
+	// urgentRoundCount replaces it for a resource at its urgentUtilization while the whole cluster's load is new.
+	urgentRoundCount     = 3
 	saturatedUtilization = 0.95
 	// copyBytesPerRound is what a throttled move copies in one monitoring round. A move may take as long as
 	// its bottleneck has lasted, which is the best estimate of how long that would continue.
@@ -43,7 +43,7 @@ var minLoad = Load{Work: 1000, Writes: 200, SentBytes: 1 << 20, Growth: 4 << 20}
 var resources = [resourceCount]struct {
 	name      string
 	dimension Dimension
-}{CPU: {"cpu", Work}, EventLoop: {"loop", Work}, Disk: {"disk", Writes}, Link: {"link", SentBytes}}
+}{CPU: {"cpu", Work}, EventLoop: {"loop", Work}, Disk: {"disk", Writes}, Link: {"link", SentBytes}, Traffic: {"traffic", SentBytes}}
 
 // bottleneck is a resource near its limit. It belongs either to node or to shard; the other is zero.
 type bottleneck struct {
@@ -55,8 +55,12 @@ type bottleneck struct {
 	dimension Dimension
 	load      float64
 	// getUtilization returns the same resource's utilization on another node. It is nil for a shard, and
-	// if utilization is not proportional to load.
+	// if utilization does not determine the amount to move.
 	getUtilization func(domain.NodeID) float64
+	// urgentUtilization is zero for a resource that a fault can exhaust too.
+	urgentUtilization float64
+	// isPredicted reports that Profile shows the bottleneck under the current routing, so SettlingMoves have not ended it.
+	isPredicted bool
 }
 
 // isLoadNew reports whether the cluster had less than half of its traffic SustainedRoundCount rounds ago.
@@ -66,8 +70,11 @@ func (p *planner) isLoadNew() bool {
 
 func (p *planner) isSustained(b bottleneck) bool {
 	return b.HighRoundCount >= SustainedRoundCount ||
-		b.getUtilization != nil && b.Utilization >= saturatedUtilization && b.HighRoundCount >= saturatedRoundCount && p.isLoadNew()
+		p.hasNewLoad(b) && b.Utilization >= b.urgentUtilization && b.HighRoundCount >= urgentRoundCount
 }
+
+// hasNewLoad reports whether only load can cause b, and the cluster's load is new.
+func (p *planner) hasNewLoad(b bottleneck) bool { return b.urgentUtilization > 0 && p.isLoadNew() }
 
 // listBottlenecks returns the bottlenecks that justify a move, the cheapest to relieve first.
 func (p *planner) listBottlenecks() []bottleneck {
@@ -85,8 +92,11 @@ func (p *planner) listBottlenecks() []bottleneck {
 		})
 		for index, resource := range resources {
 			b := bottleneck{Usage: p.NodeUsages[node][index], name: resource.name, node: node, dimension: resource.dimension, load: load[resource.dimension]}
-			if Resource(index) == CPU {
-				b.getUtilization = p.getCPUUtilization
+			switch Resource(index) {
+			case CPU:
+				b.getUtilization, b.urgentUtilization = p.getCPUUtilization, saturatedUtilization
+			case Traffic:
+				b.urgentUtilization, b.isPredicted = highUtilization, b.isNearLimit() && p.predictTraffic(node) >= highUtilization
 			}
 			sustained = append(sustained, b)
 		}
@@ -98,6 +108,16 @@ func (p *planner) listBottlenecks() []bottleneck {
 
 func (p *planner) getCPUUtilization(node domain.NodeID) float64 {
 	return p.NodeUsages[node][CPU].Utilization
+}
+
+// predictTraffic returns the utilization of Traffic that node's current keys have in Profile, wherever they were measured.
+func (p *planner) predictTraffic(node domain.NodeID) (utilization float64) {
+	for _, shard := range p.Shards {
+		if slices.Contains(shard.Nodes, node) {
+			utilization += GetTrafficUtilization(p.loads[shard.ID], len(shard.Nodes))
+		}
+	}
+	return utilization
 }
 
 // getSpaceDemand returns the growth of node in growthHorizonSeconds over its spare space, or zero if that is
@@ -115,7 +135,7 @@ func (p *planner) relieveBottlenecks() {
 		query := moveQuery{
 			reason: fmt.Sprintf("%s%s of node %d", reliefPrefix, b.name, b.node), dimension: b.dimension,
 			isSource: func(shard Shard) bool {
-				return (shard.ID == b.shard || slices.Contains(shard.Nodes, b.node)) && p.isSettled(shard)
+				return (shard.ID == b.shard || slices.Contains(shard.Nodes, b.node)) && (p.isSettled(shard) || b.isPredicted && !p.isMoving[b.node])
 			},
 			getAmount: func(source, destination Shard) float64 { return p.getRelief(b, source, destination) },
 			minAmount: minReliefFraction * b.load,
@@ -123,6 +143,9 @@ func (p *planner) relieveBottlenecks() {
 				maxBytes := float64(b.HighRoundCount) * copyBytesPerRound
 				if b.dimension == Growth {
 					maxBytes = maxNewBytes
+				} else if p.hasNewLoad(b) {
+					// The history of a new load grows faster than maxBytes does.
+					maxBytes = max(maxBytes, maxNewBytes)
 				}
 				return p.getCopyBytes(source.ID, load) > maxBytes || p.overloadsDestination(source, destination, load) ||
 					load[b.dimension] > 2*p.getRelief(b, source, destination)-minReliefFraction*b.load
@@ -130,7 +153,7 @@ func (p *planner) relieveBottlenecks() {
 			isUseful: func(move Move, load Load) bool {
 				if b.dimension != Growth {
 					earlierProfile := p.EarlierProfile
-					if b.getUtilization != nil && p.isLoadNew() {
+					if p.hasNewLoad(b) {
 						earlierProfile = p.PreviousProfile
 					}
 					return load[b.dimension] > minRemainingFraction*p.PreviousProfile.GetLoad(move.Span)[b.dimension] &&
@@ -160,10 +183,11 @@ func (input *Input) HasLoadEnded(move Move) bool {
 		!slices.ContainsFunc(input.Shards, func(shard Shard) bool { return shard.ID == move.Source && input.isNearLimit(shard, shard.Nodes) })
 }
 
-// isNearLimit tests the log of shard and all resources of nodes.
+// isNearLimit tests the log of shard and the resources of nodes, except Traffic, whose budget is not a physical limit.
 func (input *Input) isNearLimit(shard Shard, nodes []domain.NodeID) bool {
 	return shard.Log.isNearLimit() || slices.ContainsFunc(nodes, func(node domain.NodeID) bool {
 		usages := input.NodeUsages[node]
+		usages[Traffic] = Usage{}
 		return slices.ContainsFunc(usages[:], func(usage Usage) bool { return usage.isNearLimit() })
 	})
 }
@@ -180,7 +204,8 @@ func (p *planner) getRelief(b bottleneck, source, destination Shard) float64 {
 	case b.getUtilization != nil:
 		return b.load * (1 - getPeak(receivers, b.getUtilization)/b.Utilization) / 2
 	default:
-		// A faulty device has a long delay at any load, so its node keeps as much load as the receivers get.
+		// The node keeps as much load as the receivers get. A faulty device has a long delay at any load, and
+		// the utilization of Traffic does not show how far it exceeds its budget.
 		return (b.load - p.getPeakLoad(receivers, b.dimension)) / 2
 	}
 }

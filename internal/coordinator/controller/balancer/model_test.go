@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,9 @@ const (
 	objectBytes       = 1000
 	blockKeyCount     = 4000
 )
+
+// feedBytesPerWrite is what one write of the reference load sends to all gateways.
+type feedBytesPerWrite struct{ events, leases, others float64 }
 
 // clusterModel runs the planner in rounds, as the controller does. A move takes time in proportion to its size.
 type clusterModel struct {
@@ -40,6 +44,14 @@ type clusterModel struct {
 	diskCapacity, cpuCapacity, logCapacity float64
 	// rateFactor multiplies the reference rates.
 	rateFactor float64
+	feedBytes  feedBytesPerWrite
+	// isFillWatched gives the writes of fillCluster feeds, which exceed trafficBudget.
+	isFillWatched bool
+	// With hasHistory, history holds the size of all writes so far. Moves copy it too.
+	hasHistory bool
+	history    []Point
+	// copyBytes is what a move copies in a round.
+	copyBytes float64
 }
 
 // newClusterModel returns the first layout of shardCount shards, whose replicas rotate through nodeCount nodes.
@@ -47,6 +59,7 @@ func newClusterModel(shardCount, nodeCount int) *clusterModel {
 	m := &clusterModel{
 		Input: newInput(shardCount, nil), random: rand.New(rand.NewPCG(1, 1)), remainingBytes: map[Move]float64{},
 		diskCapacity: 16e9, cpuCapacity: 800_000, logCapacity: 35_000, rateFactor: 1,
+		feedBytes: feedBytesPerWrite{events: 2900, leases: 1300, others: 4400}, copyBytes: copyBytesPerRound,
 	}
 	m.Routing = m.Routing.Assign(newSpan("events"), 2).Assign(newSpan("leases"), 3).Assign(newSpan("pods"), 4)
 	for index := range m.Shards {
@@ -76,7 +89,13 @@ func (m *clusterModel) fillCluster(data *dataset.Dataset, writeRate float64, isO
 				m.blocks[index].Load[StoredBytes] *= float64(writtenCount) / float64(len(blocks))
 			}
 		}
-		m.runLoad(roundInterval, func() Point { return newWritePoint(written[m.random.IntN(len(written))].Key, writeRate) })
+		m.runLoad(roundInterval, func() Point {
+			point := newWritePoint(written[m.random.IntN(len(written))].Key, writeRate)
+			if !m.isFillWatched {
+				point.Load[FeedBytes] = 0
+			}
+			return point
+		})
 	}
 }
 
@@ -96,7 +115,10 @@ func (m *clusterModel) runReferenceLoad(data *dataset.Dataset, duration time.Dur
 	}
 	m.runLoad(duration, func() Point {
 		if m.random.IntN(2) == 0 {
-			return newWritePoint(drawKey(0.3, 0.3), 2*25_000*m.rateFactor)
+			point := newWritePoint(drawKey(0.3, 0.3), 2*25_000*m.rateFactor)
+			feedBytes := map[string]float64{newSpan("events").Start: m.feedBytes.events, newSpan("leases").Start: m.feedBytes.leases}
+			point.Load[FeedBytes] = point.Load[Writes] * cmp.Or(feedBytes[layout.ParseScope(point.Key).Type], m.feedBytes.others)
+			return point
 		}
 		return Point{drawKey(0.05, 0.13), Load{Requests: 2 * 150_000 * m.rateFactor}}
 	})
@@ -110,15 +132,26 @@ func (m *clusterModel) runLoad(duration time.Duration, drawSample func() Point) 
 		m.advanceMoves()
 		m.measureUsage()
 		for _, move := range Plan(m.Input) {
-			m.ActiveMoves, m.remainingBytes[move] = append(m.ActiveMoves, move), m.Profile.GetLoad(move.Span)[StoredBytes]
+			m.ActiveMoves, m.remainingBytes[move] = append(m.ActiveMoves, move), m.Profile.GetLoad(move.Span)[StoredBytes]+m.getHistoryBytes(move.Span)
 		}
 	}
+}
+
+func (m *clusterModel) getHistoryBytes(span keyspace.Span) (byteCount float64) {
+	for _, point := range m.history {
+		if span.ContainsKey(point.Key) {
+			byteCount += point.Load[StoredBytes]
+		}
+	}
+	return byteCount
 }
 
 func (m *clusterModel) measureLoad(drawSample func() Point) {
 	samples := make([]Point, roundSampleCount)
 	for index := range samples {
-		samples[index] = drawSample()
+		if samples[index] = drawSample(); m.hasHistory {
+			m.history = append(m.history, newStoredPoint(samples[index].Key, objectBytes*samples[index].Load[Writes]*roundInterval.Seconds()/roundSampleCount))
+		}
 	}
 	m.traffic = append(m.traffic[max(len(m.traffic)+1-historyRoundCount, 0):], samples)
 	points := slices.Concat(m.traffic...)
@@ -136,7 +169,7 @@ func (m *clusterModel) measureLoad(drawSample func() Point) {
 
 func (m *clusterModel) advanceMoves() {
 	m.ActiveMoves = slices.DeleteFunc(m.ActiveMoves, func(move Move) bool {
-		if m.remainingBytes[move] -= copyBytesPerRound; m.remainingBytes[move] > 0 {
+		if m.remainingBytes[move] -= m.copyBytes; m.remainingBytes[move] > 0 {
 			return false
 		}
 		m.Routing, m.finishedMoves, m.finishTimes = m.Routing.Assign(move.Span, move.Destination), append(m.finishedMoves, move), append(m.finishTimes, m.now)
@@ -152,6 +185,9 @@ func (m *clusterModel) advanceMoves() {
 
 func (m *clusterModel) measureUsage() {
 	m.SpareBytes = map[domain.NodeID]float64{}
+	lastRound := m.Input
+	lastRound.Profile = NewProfile(slices.Clone(m.traffic[len(m.traffic)-1]))
+	lastLoads := sumNodeLoads(lastRound)
 	for node, load := range sumNodeLoads(m.Input) {
 		usage, usedBytes := m.NodeUsages[node], load[StoredBytes]
 		for _, move := range m.ActiveMoves {
@@ -160,6 +196,7 @@ func (m *clusterModel) measureUsage() {
 			}
 		}
 		usage[CPU].AddSample(load[Work] / m.cpuCapacity)
+		usage[Traffic].AddSample(GetTrafficUtilization(lastLoads[node], 3) / roundSampleCount)
 		m.NodeUsages[node], m.SpareBytes[node] = usage, max(m.diskCapacity-usedBytes, 0)
 		m.peakNodeBytes = max(m.peakNodeBytes, usedBytes)
 	}
@@ -169,6 +206,17 @@ func (m *clusterModel) measureUsage() {
 		m.Shards[index].DiskBytes = loads[shard.ID][StoredBytes]
 		m.Shards[index].IsLowOnSpace = slices.ContainsFunc(shard.Nodes, func(node domain.NodeID) bool { return m.SpareBytes[node] == 0 })
 	}
+	for _, route := range m.Routing {
+		m.Shards[route.Shard-1].DiskBytes += m.getHistoryBytes(route.Span)
+	}
+}
+
+// getPeakTraffic returns the highest utilization of any node's trafficBudget, which can exceed 1.
+func (m *clusterModel) getPeakTraffic() (peak float64) {
+	for _, load := range sumNodeLoads(m.Input) {
+		peak = max(peak, GetTrafficUtilization(load, 3))
+	}
+	return peak
 }
 
 func (m *clusterModel) countMoves() int { return len(m.finishedMoves) + len(m.ActiveMoves) }
@@ -193,7 +241,7 @@ func (m *clusterModel) String() (text string) {
 	for index, move := range m.finishedMoves {
 		text += fmt.Sprintf("\n%v: %v from shard %d to %d, %s", m.finishTimes[index], move.Span, move.Source, move.Destination, move.Reason)
 	}
-	return text + fmt.Sprintf("\n%v: copied %.2f GB; node peak to mean: writes %.2f, bytes %.2f; peak utilization %.2f; %d shards in use, pods on %d",
-		m.now, m.copiedBytes/1e9, m.getNodePeakToMean(Writes), m.getNodePeakToMean(StoredBytes), m.getPeakUtilization(),
+	return text + fmt.Sprintf("\n%v: copied %.2f GB; node peak to mean: writes %.2f, bytes %.2f; peak utilization %.2f, traffic %.2f; %d shards in use, pods on %d",
+		m.now, m.copiedBytes/1e9, m.getNodePeakToMean(Writes), m.getNodePeakToMean(StoredBytes), m.getPeakUtilization(), m.getPeakTraffic(),
 		len(ListOwners(m.Routing, keyspace.Span{})), len(ListOwners(m.Routing, newSpan("pods"))))
 }

@@ -100,10 +100,10 @@ type planner struct {
 	shards map[domain.ShardID]Shard
 	// nodeLoads counts each replica with the whole load of its shard, since leadership moves at no cost.
 	nodeLoads map[domain.NodeID]Load
-	// isUnsettled marks the nodes of the active, the planned and the settling moves.
-	isUnsettled map[domain.NodeID]bool
-	moves       []Move
-	lacksSpace  map[domain.ShardID]bool
+	// isMoving marks the nodes of the active and the planned moves. isUnsettled adds those of the settling moves.
+	isMoving, isUnsettled map[domain.NodeID]bool
+	moves                 []Move
+	lacksSpace            map[domain.ShardID]bool
 }
 
 // Plan returns the moves to start now. They involve disjoint shards that are in no active move.
@@ -132,7 +132,7 @@ func PlanWithShortages(input Input) (moves []Move, lacksSpace map[domain.ShardID
 
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[domain.ShardID]Load{}, isFree: map[domain.ShardID]bool{}}
-	p.shards, p.nodeLoads = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}
+	p.shards, p.nodeLoads, p.isMoving = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}, map[domain.NodeID]bool{}
 	p.separateSpans, p.ownedTypes, p.isUnsettled = listSeparateSpans(input.Layout), map[domain.ShardID]typeSet{}, map[domain.NodeID]bool{}
 	for _, shard := range input.Shards {
 		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
@@ -141,7 +141,7 @@ func newPlanner(input Input) *planner {
 		p.reserveShards(move)
 	}
 	for _, move := range input.SettlingMoves {
-		p.markUnsettled(move)
+		p.markNodes(p.isUnsettled, move)
 	}
 	p.segments, p.separatedSegments = p.Rules.cutRoutes(p.Routing), p.Rules.cutRoutes(p.Routing, p.separateSpans...)
 	for _, segment := range p.separatedSegments {
@@ -160,12 +160,13 @@ func newPlanner(input Input) *planner {
 func (p *planner) reserveShards(move Move) {
 	p.isFree[move.Source], p.isFree[move.Destination] = false, false
 	p.Routing = p.Routing.Assign(move.Span, move.Destination)
-	p.markUnsettled(move)
+	p.markNodes(p.isUnsettled, move)
+	p.markNodes(p.isMoving, move)
 }
 
-func (p *planner) markUnsettled(move Move) {
+func (p *planner) markNodes(isMarked map[domain.NodeID]bool, move Move) {
 	for _, node := range slices.Concat(p.shards[move.Source].Nodes, p.shards[move.Destination].Nodes) {
-		p.isUnsettled[node] = true
+		isMarked[node] = true
 	}
 }
 

@@ -286,3 +286,9 @@ func BenchmarkSpreadOver300Shards(b *testing.B) {
 		b.ReportMetric(float64(len(runToCompletion(b, &current, 2000))), "moves")
 	}
 }
+
+func TestTrafficBudgetDoesNotPreventTheReliefOfALog(t *testing.T) {
+	input := newWriteInput(2)
+	input.Shards[0].Log, input.Shards[1].Nodes, input.NodeUsages[1] = saturatedUsage, input.Shards[0].Nodes, NodeUsage{Traffic: saturatedUsage}
+	require.Len(t, Plan(input), 1)
+}

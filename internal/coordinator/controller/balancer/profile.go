@@ -53,6 +53,10 @@ func (l Load) subtract(other Load) Load {
 	return l
 }
 
+func (l Load) estimateSentBytes() float64 {
+	return l[FeedBytes] + typicalValueBytes*(l[Requests]+l[Writes])
+}
+
 // Point is load that is attributed to one key.
 type Point struct {
 	Key  string
@@ -75,7 +79,7 @@ func NewProfile(points []Point) Profile {
 	var sum Load
 	for _, point := range points {
 		point.Load[Work] = point.Load[Requests] + (writeCost-1)*point.Load[Writes]
-		point.Load[SentBytes] = point.Load[FeedBytes] + typicalValueBytes*(point.Load[Requests]+point.Load[Writes])
+		point.Load[SentBytes] = point.Load.estimateSentBytes()
 		sum = sum.add(point.Load)
 		if last := len(profile.keys) - 1; last >= 0 && profile.keys[last] == point.Key {
 			profile.sums[last] = sum

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
 )
 
@@ -49,6 +50,23 @@ func TestFillMovesLittleAndTheReferenceLoadNothing(t *testing.T) {
 				require.Less(t, m.getPeakUtilization(), highUtilization)
 			})
 		}
+	}
+}
+
+func TestFillAboveTheTrafficBudgetMovesLittleAndSettles(t *testing.T) {
+	for _, nodeCount := range []int{6, 12} {
+		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
+			t.Parallel()
+			m, data := newClusterModel(12, nodeCount), newReferenceDataset(t)
+			m.isFillWatched, m.feedBytes = true, feedBytesPerWrite{6 * objectBytes, 6 * objectBytes, 6 * objectBytes}
+			m.fillCluster(data, 70_000, true)
+			moveCount := m.countMoves()
+			m.runReferenceLoad(data, 2*time.Minute)
+			require.Equal(t, moveCount, m.countMoves(), "%v", m)
+			require.Less(t, m.copiedBytes, 0.16*referenceBytes)
+			require.Less(t, m.getNodePeakToMean(StoredBytes), map[int]float64{6: 1.2, 12: 1.5}[nodeCount])
+			requireSeparateShards(t, m)
+		})
 	}
 }
 
@@ -98,11 +116,25 @@ func TestNothingMovesIfTheHotNamespacesKeepChanging(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newSmallModel(36, "pods", 16<<20)
 			m.runLoad(3*time.Minute, func() Point {
-				return newWritePoint(formatKey("pods", int(m.now/(20*time.Second))*37+m.random.IntN(4)), rate)
+				return Point{m.drawHotKey(), Load{Requests: rate, Writes: rate}}
 			})
 			require.Zero(t, m.countMoves(), "%v", m.finishedMoves)
 		})
 	}
+}
+
+func (m *clusterModel) drawHotKey() string {
+	return formatKey("pods", int(m.now/(20*time.Second))*37+m.random.IntN(4))
+}
+
+func TestChangingHotNamespacesAboveTheTrafficBudgetMoveOnlyWhileTheLoadIsNew(t *testing.T) {
+	m := newSmallModel(36, "pods", 16<<20)
+	drawSample := func() Point { return newWritePoint(m.drawHotKey(), 60_000) }
+	m.runLoad(42*time.Second, drawSample)
+	moveCount := m.countMoves()
+	require.LessOrEqual(t, moveCount, 3)
+	m.runLoad(5*time.Minute, drawSample)
+	require.Equal(t, moveCount, m.countMoves(), "%v", m)
 }
 
 func TestBottleneckIsRelievedWithinTwoMinutes(t *testing.T) {
@@ -156,4 +188,30 @@ func TestOverloadedFreshClusterSpreadsWithinAMinute(t *testing.T) {
 	}
 	t.Log(m)
 	require.LessOrEqual(t, m.now, time.Minute)
+}
+
+// The load is four times the reference rates, on 24 nodes whose CPUs and logs stay far below their limits.
+func TestFreshClusterSpreadsItsTrafficWithinAMinute(t *testing.T) {
+	data, err := dataset.New(dataset.Config{Prefix: layout.Prefix, ObjectCount: 1e6, PodFraction: dataset.DefaultPodFraction, ValueSize: objectBytes})
+	require.NoError(t, err)
+	for name, feedBytes := range map[string]feedBytesPerWrite{"4 gateways": {2900, 1300, 4400}, "21 gateways": {3000, 3500, 12_000}, "events on all gateways": {21_000, 1300, 4400}} {
+		for _, copyRate := range []float64{16e6, 40e6} {
+			t.Run(fmt.Sprintf("%s/copyRate=%.0f", name, copyRate), func(t *testing.T) {
+				t.Parallel()
+				m := newClusterModel(48, 24)
+				m.cpuCapacity, m.logCapacity, m.diskCapacity, m.copyBytes = 1.5e6, 90_000, 1e12, copyRate*roundInterval.Seconds()
+				m.fillCluster(data, 62_000, false)
+				m.runLoad(24*time.Second, func() Point { return Point{} })
+				m.rateFactor, m.feedBytes, m.hasHistory, m.now = 4, feedBytes, true, 0
+				m.runReferenceLoad(data, time.Minute)
+				t.Log(m)
+				moveCount := len(m.finishedMoves)
+				require.Less(t, m.getPeakTraffic(), highUtilization)
+				require.LessOrEqual(t, len(ListOwners(m.Routing, keyspace.Span{})), 9)
+				m.runReferenceLoad(data, time.Minute)
+				require.Equal(t, moveCount, m.countMoves(), "the number of moves")
+				requireSeparateShards(t, m)
+			})
+		}
+	}
 }

@@ -3,13 +3,15 @@ package balancer
 // Resource is a limit of a node that traffic can exhaust.
 type Resource int
 
-// The utilization of CPU is the process's CPU time over that of its cores. The capacity of the other
-// resources is unknown, so their utilization is their queueing delay over the tolerated delay.
+// The utilization of CPU is the process's CPU time over that of its cores. That of Traffic is the sum of
+// GetTrafficUtilization over the node's replicas. The capacity of the other resources is unknown, so their
+// utilization is their queueing delay over the tolerated delay.
 const (
 	CPU Resource = iota
 	EventLoop
 	Disk
 	Link
+	Traffic
 
 	resourceCount
 )
@@ -19,7 +21,16 @@ const (
 	highUtilization = 0.8
 	// targetUtilization is the highest utilization that a move may cause at its destination.
 	targetUtilization = 0.7
+	// trafficBudget, in bytes per second, is a node's share of the SentBytes of its shards from which idle nodes
+	// are worth their cost. It is a constant because Link, a probe's round trip, can stay low on a full link.
+	// journal/balancer-traffic.md has the measurements.
+	trafficBudget = 125e6
 )
+
+// GetTrafficUtilization returns the part of its node's trafficBudget that each of the replicaCount replicas of a shard with load uses.
+func GetTrafficUtilization(load Load, replicaCount int) float64 {
+	return load.estimateSentBytes() / float64(replicaCount) / trafficBudget
+}
 
 // Usage is the measured state of one resource. Its zero value is an idle resource.
 type Usage struct {

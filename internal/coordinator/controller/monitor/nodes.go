@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -62,26 +63,32 @@ func (m *nodeMonitor) WaitForReports(task *eventloop.Task, minTime time.Duration
 	}
 }
 
-// ListUnresponsiveHosts returns the storage nodes that count as live, but neither answer a probe nor send their next
-// heartbeat. The founders of a shard cannot be replaced until a majority of them has run.
-func (m *nodeMonitor) ListUnresponsiveHosts(task *eventloop.Task) (nodes []domain.NodeID) {
+// ListUnconfirmedHosts returns the storage nodes that count as live, but may never run a new replica: those that lack their
+// registered disk or still check it, and those that neither answer a probe nor send their next heartbeat.
+// The founders of a shard cannot be replaced until a majority of them has run.
+func (m *nodeMonitor) ListUnconfirmedHosts(task *eventloop.Task) (nodes []domain.NodeID) {
 	for _, host := range m.ListHosts(m.View.GetState(), cluster.RoleStorage) {
 		nodes = append(nodes, host.ID)
 	}
-	startTime := m.Loop.GetTime()
-	for _, reply := range m.Catalog.ProbeVersions(task, nodes) {
-		nodes = slices.DeleteFunc(nodes, func(id domain.NodeID) bool { return id == reply.Node })
+	startTime, disks := m.Loop.GetTime(), m.Catalog.ProbeDisks(task, nodes)
+	hasRegisteredDisk := func(id domain.NodeID) bool {
+		node := m.View.GetState().FindNode(id)
+		return node != nil && node.Disk == disks[id]
 	}
-	if len(nodes) == 0 {
+	if nodes = slices.DeleteFunc(nodes, hasRegisteredDisk); len(nodes) == 0 {
 		return nil
 	}
 	silentNodes := m.WaitForReports(task, startTime)
-	return slices.DeleteFunc(nodes, func(id domain.NodeID) bool { return !slices.Contains(silentNodes, id) })
+	maps.Copy(disks, m.Catalog.ProbeDisks(task, nodes))
+	return slices.DeleteFunc(nodes, func(id domain.NodeID) bool {
+		_, hasAnswered := disks[id]
+		return hasRegisteredDisk(id) || !hasAnswered && !slices.Contains(silentNodes, id)
+	})
 }
 
-// ListFounderHosts is ListHosts for a new shard, with the result of ListUnresponsiveHosts.
-func (m *nodeMonitor) ListFounderHosts(state *cluster.State, unresponsive []domain.NodeID) []placement.Node {
-	return slices.DeleteFunc(m.ListHosts(state, cluster.RoleStorage), func(host placement.Node) bool { return slices.Contains(unresponsive, host.ID) })
+// ListFounderHosts is ListHosts for a new shard, with the result of ListUnconfirmedHosts.
+func (m *nodeMonitor) ListFounderHosts(state *cluster.State, unconfirmed []domain.NodeID) []placement.Node {
+	return slices.DeleteFunc(m.ListHosts(state, cluster.RoleStorage), func(host placement.Node) bool { return slices.Contains(unconfirmed, host.ID) })
 }
 
 func (m *nodeMonitor) IsUnderDiskPressure(node cluster.Node) bool {
@@ -147,9 +154,14 @@ func GetHostRole(shard domain.ShardID) cluster.Role {
 	return cluster.RoleStorage
 }
 
+// ListPeerSamples returns the recent latencies of the Raft peers of node. A cold node compares with no other:
+// as a leader it is busy with its load, and as a follower it serves no requests.
 func (m *nodeMonitor) ListPeerSamples(state *cluster.State, node domain.NodeID) (samples []health.Sample) {
+	if m.Catalog.GetContact(node).Report.IsCold {
+		return nil
+	}
 	for _, peer := range health.ListPeers(state, node) {
-		if report, isFound := m.FindRecentReport(peer); isFound {
+		if report, isFound := m.FindRecentReport(peer); isFound && !report.IsCold {
 			samples = append(samples, report.Latencies)
 		}
 	}

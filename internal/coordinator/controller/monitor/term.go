@@ -22,6 +22,9 @@ const RetryInterval = 100 * time.Millisecond
 // ReconcileInterval is the longest time between two comparisons of the actual and requested state.
 const ReconcileInterval = time.Second
 
+// reconcileDelayPerNode keeps the reconciliations, each of which visits all nodes, to a fixed share of the loop.
+const reconcileDelayPerNode = 100 * time.Microsecond
+
 // Catalog is the part of *catalog.Client that the controller uses.
 type Catalog interface {
 	AddLeadershipListener(listener func(isLeader bool))
@@ -31,6 +34,7 @@ type Catalog interface {
 	ExecuteWithReply(task *eventloop.Task, reply any, commands ...catalogstate.Command) error
 	GetContact(node domain.NodeID) catalog.Contact
 	ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) []catalogstate.NodeVersion
+	ProbeDisks(task *eventloop.Task, nodes []domain.NodeID) map[domain.NodeID]domain.DiskID
 	FindRevision(age time.Duration) domain.Revision
 	FindAge(revision domain.Revision) time.Duration
 	GetHistoryAge() time.Duration
@@ -79,12 +83,12 @@ func NewObserver(t *Term) Observer {
 }
 
 // ReconcileForever calls reconcile after every change, and at least every ReconcileInterval. The
-// calls are minDelay apart, which bounds their cost during a burst of changes.
+// calls are minDelay apart, or further in a large cluster, which bounds their cost during a burst of changes.
 func (t *Term) ReconcileForever(task *eventloop.Task, minDelay time.Duration, reconcile func(*eventloop.Task)) {
 	for {
 		version := t.View.GetState().Version
 		reconcile(task)
-		if task.Sleep(minDelay); t.View.GetState().Version == version {
+		if task.Sleep(max(minDelay, time.Duration(len(t.View.GetState().Nodes))*reconcileDelayPerNode)); t.View.GetState().Version == version {
 			t.Changed.Wait(task, ReconcileInterval)
 		}
 	}

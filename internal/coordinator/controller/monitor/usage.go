@@ -55,6 +55,7 @@ func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard
 		m.refreshUsage(task, shard.ID)
 	})
 	var usages []wire.UsageReply
+	trafficUtilizations := map[domain.NodeID]float64{}
 	for _, shard := range shards {
 		observation, factor := m.ObserveShard(shard.ID), m.Loop.Tuning.Balancer.TrafficFactor
 		usage := observation.Usage
@@ -62,15 +63,21 @@ func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard
 		usage.WriteCount *= factor
 		observation.LogUsage.AddSample(float64(factor) * float64(usage.ApplyDuration) / float64(max(usage.Window, 1)))
 		usages = append(usages, usage)
+		load, voters := observation.GetLoad(), shard.ListVoters()
+		for _, voter := range voters {
+			trafficUtilizations[voter.GetNode()] += float64(factor) * balancer.GetTrafficUtilization(balancer.Load{
+				balancer.Requests: load.ReadsPerSecond + load.WritesPerSecond, balancer.Writes: load.WritesPerSecond, balancer.FeedBytes: load.FeedBytesPerSecond,
+			}, len(voters))
+		}
 	}
 	history, layout, now := m.Usage, m.View.GetState().GetLayout(), m.Loop.GetTime()
-	history.NodeUsages, history.baseLatencies = m.measureNodes()
+	history.NodeUsages, history.baseLatencies = m.measureNodes(trafficUtilizations)
 	task.RunInBackground(func() { history.addRound(layout, now, usages) })
 	m.Usage = history
 }
 
 // measureNodes returns the fields of m.usage with the last report of each node added.
-func (m *groupMonitor) measureNodes() (map[domain.NodeID]balancer.NodeUsage, map[domain.NodeID]baseLatencies) {
+func (m *groupMonitor) measureNodes(trafficUtilizations map[domain.NodeID]float64) (map[domain.NodeID]balancer.NodeUsage, map[domain.NodeID]baseLatencies) {
 	usages, bases := map[domain.NodeID]balancer.NodeUsage{}, map[domain.NodeID]baseLatencies{}
 	for _, node := range m.View.GetState().Nodes {
 		report, usage, base := m.Catalog.GetContact(node.ID).Report, m.Usage.NodeUsages[node.ID], m.Usage.baseLatencies[node.ID]
@@ -78,6 +85,7 @@ func (m *groupMonitor) measureNodes() (map[domain.NodeID]balancer.NodeUsage, map
 		usage[balancer.EventLoop].AddSample(float64(report.Latencies.CPU) / float64(toleratedQueueingDelay))
 		usage[balancer.Disk].AddSample(estimateUtilization(report.Latencies.Disk, &base.disk))
 		usage[balancer.Link].AddSample(estimateUtilization(report.Latencies.Network, &base.network))
+		usage[balancer.Traffic].AddSample(trafficUtilizations[node.ID])
 		usages[node.ID], bases[node.ID] = usage, base
 	}
 	return usages, bases

@@ -114,11 +114,14 @@ func (i *Input) SplitGap(index int, through domain.Revision) {
 }
 
 // FillGap takes all events of gap that are at or below through.
-func (i *Input) FillGap(gap *Gap, events []domain.Event, through domain.Revision) {
+// watcherCount is the etcdwire.Event.WatcherCount of events.
+func (i *Input) FillGap(gap *Gap, events []domain.Event, through domain.Revision, watcherCount int) {
 	index := slices.Index(i.gaps, gap)
 	run := i.getRunBefore(index)
 	for _, event := range events {
-		i.appendEvent(run, NewEvent(event))
+		filled := NewEvent(event)
+		filled.Shared.WatcherCount = watcherCount
+		i.appendEvent(run, filled)
 	}
 	if gap.After = through; gap.After >= gap.Through || failpoint.IsEnabled("truncated-reply-closes-gap") {
 		run.events, run.size = append(run.events, gap.following.events...), run.size+gap.following.size

@@ -50,7 +50,7 @@ func applyRandomStep(random *rand.Rand, shard int, input *Input, feedThrough *do
 		if through := min(gap.After+width, gap.Through); step < 12 && through < gap.Through {
 			input.SplitGap(index, through)
 		} else {
-			input.FillGap(gap, listEvents(shard, gap.After, through), through)
+			input.FillGap(gap, listEvents(shard, gap.After, through), through, 1)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func TestManyInputsDoNotRetainTheArraysOfABacklog(t *testing.T) {
 	input := mergers[0].NewInput()
 	mergers[0].SetInputs([]*Input{&input})
 	input.AddGap(lastRevision)
-	input.FillGap(input.gaps[0], listEvents(0, 0, lastRevision), lastRevision)
+	input.FillGap(input.gaps[0], listEvents(0, 0, lastRevision), lastRevision, 1)
 	require.True(t, mergers[0].ExtendLog())
 	require.Zero(t, cap(input.unmerged.events))
 }
