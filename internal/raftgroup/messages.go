@@ -55,9 +55,11 @@ func (m *raftMessage) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.Applied.Index)
 		codec.CodeInt(c, &m.Applied.Term)
 		codec.CodeInt(c, &m.QuorumLatency)
-		c.CodeBool(&m.IsCatchingUp)
 	} else {
 		m.codeFormat5(c)
+	}
+	if c.HasVersion(codec.Version7) {
+		c.CodeBool(&m.IsCatchingUp)
 	}
 }
 

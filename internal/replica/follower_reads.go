@@ -21,7 +21,7 @@ type followerReads struct {
 	Count int
 	// Keys are those of the first reads, which stand for the others.
 	Keys []string
-	// FeedBytes is the size of the events sent to feeds. It is zero before format version 6.
+	// FeedBytes is the size of the events sent to feeds. It is zero before format version 7.
 	FeedBytes int
 }
 
@@ -31,7 +31,7 @@ func (m *followerReads) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Shard)
 	codec.CodeInt(c, &m.Count)
 	codec.CodeList(c, &m.Keys, func(key *string, c *codec.Codec) { c.CodeString(key) })
-	if c.HasVersion(codec.Version6) {
+	if c.HasVersion(codec.Version7) {
 		codec.CodeInt(c, &m.FeedBytes)
 	}
 }

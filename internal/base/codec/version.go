@@ -20,17 +20,19 @@ const (
 	Version4 Version = 4
 	// Version5 is the newest version of release v0.5.0.
 	Version5 Version = 5
-	// Version6 is not released yet.
+	// Version6 is the newest version of release v0.6.0.
 	Version6 Version = 6
+	// Version7 is not released yet.
+	Version7 Version = 7
 
 	// MinVersion is the lowest version that this program decodes. Only stored data has it. A v0.5.0 node
 	// that has yet to learn the active version sends its first messages in Version3.
 	MinVersion = Version2
 	// MinActiveVersion is the lowest version that this program runs in. Its formats need no check.
 	MinActiveVersion = Version5
-	MaxVersion       = Version6
+	MaxVersion       = Version7
 	// ReleasedVersion and all earlier versions never change.
-	ReleasedVersion = Version5
+	ReleasedVersion = Version6
 )
 
 // An encoding above Version2 starts with its version as a varint that is padded to two bytes. Every
