@@ -32,7 +32,7 @@ const logDirectory, baseDirectory = "log", "base"
 // ErrOtherWriter refuses the second writer of an archive.
 var ErrOtherWriter = errors.New("another continuous backup writes to this location")
 
-// Archive is a location with the key of its objects.
+// Archive is a location with the key of its objects. Each object uses the content that the key's file has at that time.
 type Archive struct {
 	Store objectstore.Store
 	Key   *encryption.Key
@@ -63,11 +63,12 @@ func (a Archive) CheckLocation(ctx context.Context) error {
 func (a Archive) ListSegments(ctx context.Context, after uint64) (sequences []uint64, err error) {
 	names, err := a.Store.ListObjects(ctx, logDirectory, formatSequence(after))
 	for _, name := range names {
-		if sequence, err := strconv.ParseUint(name, 10, 64); err == nil && name == formatSequence(sequence) {
+		if sequence, err := strconv.ParseUint(name, 10, 64); err == nil && name == formatSequence(sequence) && sequence > after {
 			sequences = append(sequences, sequence)
 		}
 	}
-	return sequences, err
+	slices.Sort(sequences)
+	return slices.Compact(sequences), err
 }
 
 func (a Archive) readObject(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
@@ -88,7 +89,7 @@ func (a Archive) ReadSegment(ctx context.Context, sequence uint64) (*Segment, er
 	} else if err != nil {
 		return nil, err
 	}
-	segment, err := decodeSegment(data, a.Key)
+	segment, err := decodeSegment(data, a.Key.GetCurrent())
 	if err == nil {
 		err = segment.checkContent(sequence)
 	}
@@ -146,7 +147,7 @@ type Upload struct {
 
 // PrepareUpload encodes segment, sets its Digest, and verifies that a restore would accept it.
 func (a Archive) PrepareUpload(segment *Segment) (Upload, error) {
-	data, err := encodeSegment(segment, a.Key)
+	data, err := encodeSegment(segment, a.Key.GetCurrent())
 	if err == nil {
 		err = segment.checkContent(segment.Sequence)
 	}

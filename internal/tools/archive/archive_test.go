@@ -189,7 +189,8 @@ func FuzzSegment(f *testing.F) {
 		if err != nil {
 			require.True(t, IsDamage(err), "%v", err)
 		} else {
-			require.LessOrEqual(t, findDestination(Point{}, []*Segment{segment}, Target{Revision: segment.Through}).Sequence, uint64(1))
+			destination, _ := findDestination(Point{}, []*Segment{segment}, Target{Revision: segment.Through})
+			require.LessOrEqual(t, destination.Sequence, uint64(1))
 		}
 	})
 }

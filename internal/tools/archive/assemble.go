@@ -28,12 +28,12 @@ type Assembler struct {
 type logError struct{ error }
 
 // AssembleFile returns a temporary backup file with the state that Target selects. If a base is damaged, it uses an earlier one.
-func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, Point, error) {
+func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, ReplayResult, error) {
 	bases, err := a.ListBases(ctx)
 	if err != nil {
-		return nil, Point{}, err
+		return nil, ReplayResult{}, err
 	} else if len(bases) == 0 {
-		return nil, Point{}, fmt.Errorf("%q has no backup and no complete base of a continuous backup, so no revision can be restored: %w", a.Store, fs.ErrNotExist)
+		return nil, ReplayResult{}, fmt.Errorf("%q has no backup and no complete base of a continuous backup, so no revision can be restored: %w", a.Store, fs.ErrNotExist)
 	}
 	var firstDamage error
 	for _, base := range slices.Backward(bases) {
@@ -44,33 +44,29 @@ func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, Point, error
 			a.Reporter.ReportMessage("warning: %v; using the earlier %s", err, base)
 		}
 		var file *backup.File
-		var point Point
-		if file, point, err = a.assembleFromBase(ctx, base); !IsDamage(err) {
-			return file, point, err
+		var result ReplayResult
+		if file, result, err = a.assembleFromBase(ctx, base); !IsDamage(err) {
+			return file, result, err
 		}
 		firstDamage = cmp.Or(firstDamage, err)
 	}
 	if firstDamage == nil {
-		return nil, Point{}, fmt.Errorf("the oldest state in %q is revision %d (%s)", a.Store, bases[0].Revision, bases[0].Time.Format(time.RFC3339))
+		return nil, ReplayResult{}, fmt.Errorf("the oldest state in %q is revision %d (%s)", a.Store, bases[0].Revision, formatTime(bases[0].Time))
 	}
-	return nil, Point{}, fmt.Errorf("%q: %w; without an earlier intact base, no revision before the next base can be restored", a.Store, firstDamage)
+	return nil, ReplayResult{}, fmt.Errorf("%q: %w; without an earlier intact base, no revision before the next base can be restored", a.Store, firstDamage)
 }
 
 // assembleFromBase fails with IsDamage only if base is unusable.
-func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.File, Point, error) {
+func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.File, ReplayResult, error) {
 	start, err := a.CheckBase(ctx, base)
 	if err != nil {
-		return nil, start, err
-	}
-	lastSequence, err := a.FindLastSequence(ctx, base.Sequence)
-	if err != nil {
-		return nil, start, err
+		return nil, ReplayResult{}, err
 	}
 	changes := newSorter(ctx, a.Key, cmp.Or(a.runBytes, defaultRunBytes))
 	defer changes.close()
 	a.Reporter.ReportMessage("reading the changes after the base at %v", start)
 	earliest, totals := start, paging.Totals{}
-	point, isAtTarget, logErr := a.Replay(ctx, start, a.Target, lastSequence, func(batch Batch) error {
+	result, logErr := a.replayToTarget(ctx, start, func(batch Batch) error {
 		if batch.Destination.Revision > earliest.Revision {
 			earliest = batch.Destination
 		}
@@ -79,32 +75,46 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 		return changes.addChanges(batch.Changes)
 	})
 	if a.Target.IsRepeatable && (logErr == nil || errors.Is(logErr, ErrGap)) {
-		point, logErr = earliest, nil
-	} else if logErr == nil && !isAtTarget && a.Target.IsPast() {
+		result.Point, logErr = earliest, nil
+	} else if logErr == nil && !result.IsAtTarget && a.Target.IsPast() {
 		logErr = errors.New("the log ends before the requested state")
 	} else if logErr != nil && !IsDamage(logErr) && !errors.Is(logErr, ErrGap) {
-		return nil, point, logErr
+		return nil, result, logErr
 	}
+	point := result.Point
 	reader, err := a.openBase(ctx, base)
 	if err != nil {
-		return nil, point, err
+		return nil, result, err
 	}
 	defer reader.close()
 	if logErr != nil {
 		// The revision in the message is restorable only if the base is intact.
 		if _, err := paging.CountPages(ctx, reader.readPages, a.Reporter, "checking the base"); err != nil {
-			return nil, point, err
+			return nil, result, err
 		}
-		return nil, point, logError{fmt.Errorf("%q: %w\nThe last state before that is %v. To restore it, pass --revision %d", a.Store, logErr, point, point.Revision)}
+		return nil, result, logError{fmt.Errorf("%q: %w\nThe last state before that is %v. To restore it, pass --revision %d", a.Store, logErr, point, point.Revision)}
 	}
-	if a.Target.Revision > point.Revision {
-		a.Reporter.ReportMessage("revision %d is inside a range delete; using revision %d", a.Target.Revision, point.Revision)
+	if result.isInsideDeletion {
+		a.Reporter.ReportMessage("%v is inside a range delete; using %v", a.Target, point)
+	} else if !a.Target.IsPast() && !a.Target.IsRepeatable {
+		a.Reporter.ReportMessage("%s", result.DescribeEnd())
 	}
 	a.Reporter.ReportMessage("assembling %v in a temporary file", point)
 	file, err := backup.CreateTemporaryFile(a.Store.String(), a.Key, func(output io.Writer) error {
 		return a.Key.Encrypt(output, func(output io.Writer) error { return a.writeState(ctx, output, reader, changes, point) })
 	})
-	return file, point, err
+	return file, result, err
+}
+
+func (a Assembler) replayToTarget(ctx context.Context, start Point, visit func(Batch) error) (ReplayResult, error) {
+	if !a.Target.IsPast() {
+		return a.ReplayToEnd(ctx, start, visit)
+	}
+	lastSequence, err := a.FindLastSequence(ctx, start.Sequence)
+	if err != nil {
+		return ReplayResult{Point: start}, err
+	}
+	return a.Replay(ctx, start, a.Target, lastSequence, visit)
 }
 
 // writeState merges base and changes into a backup of point.

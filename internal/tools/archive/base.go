@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -36,6 +37,7 @@ func (a Archive) ListBases(ctx context.Context) (bases []Base, err error) {
 			bases = append(bases, base)
 		}
 	}
+	slices.SortFunc(bases, func(a, b Base) int { return strings.Compare(a.getName(), b.getName()) })
 	return bases, err
 }
 
@@ -43,7 +45,7 @@ func (a Archive) ListBases(ctx context.Context) (bases []Base, err error) {
 func (a Archive) WriteBase(ctx context.Context, sequence uint64, manifest backup.Manifest, source paging.Pages) error {
 	base := Base{sequence, Mark{manifest.Revision, manifest.StartTime}}
 	return a.Store.WriteObject(ctx, base.String(), ctx.Err, func(output io.Writer) error {
-		return a.Key.Encrypt(output, func(output io.Writer) error { return backup.WritePages(output, manifest, source) })
+		return a.Key.GetCurrent().Encrypt(output, func(output io.Writer) error { return backup.WritePages(output, manifest, source) })
 	})
 }
 
@@ -74,7 +76,7 @@ func (a Archive) openBase(ctx context.Context, base Base) (*baseReader, error) {
 		return nil, err
 	}
 	r := &baseReader{base: base, object: &errorRecorder{ReadCloser: object}}
-	plaintext, err := a.Key.Decrypt(r.object)
+	plaintext, err := a.Key.GetCurrent().Decrypt(r.object)
 	if err == nil {
 		r.Reader, err = backup.NewReader(plaintext, paging.StoredValues)
 	}

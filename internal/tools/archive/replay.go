@@ -19,17 +19,21 @@ var ErrGap = errors.New("the log has a gap")
 
 // Point is a state that an archive can restore.
 type Point struct {
-	// ClusterID and digest, which is that of the segment, are zero if they are unknown.
+	// ClusterID and digest are zero if they are unknown.
 	ArchiveID, ClusterID uint64
 	cluster.ArchivePosition
 	// Indexes are those that the cluster had when the segment was written.
 	Indexes cluster.IndexSettings
-	digest  []byte
+	// digest is that of the segment.
+	digest []byte
 }
 
 func (p Point) String() string {
-	return fmt.Sprintf("revision %d (%s)", p.Revision, p.Time.UTC().Format(time.RFC3339))
+	return fmt.Sprintf("revision %d (%s)", p.Revision, formatTime(p.Time))
 }
+
+// formatTime omits no digit, so that the result selects the same state as a Target.Time.
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
 
 func (s *Segment) getEndPoint() Point {
 	return Point{s.ArchiveID, s.ClusterID, cluster.ArchivePosition{Sequence: s.Sequence, Revision: s.Through, Ceiling: s.Ceiling, Time: s.GetLastMark().Time}, s.Indexes, s.Digest}
@@ -52,14 +56,19 @@ func (p Point) checkSuccessor(segment *Segment) (err error) {
 
 // CheckPoint fails unless the archive has the segment that ends at point.
 func (a Archive) CheckPoint(ctx context.Context, point Point) error {
+	_, err := a.readSegmentAt(ctx, point)
+	return err
+}
+
+func (a Archive) readSegmentAt(ctx context.Context, point Point) (*Segment, error) {
 	segment, err := a.ReadSegment(ctx, point.Sequence)
 	if err == nil && (segment.ArchiveID != point.ArchiveID || segment.Through != point.Revision) {
 		err = newDamageError("object %s belongs to another continuous backup", getSegmentName(point.Sequence))
 	}
 	if err != nil {
-		return fmt.Errorf("%q does not have the backup %x through %v: %w", a.Store, point.ArchiveID, point, err)
+		return nil, fmt.Errorf("%q does not have the backup %x through %v: %w", a.Store, point.ArchiveID, point, err)
 	}
-	return nil
+	return segment, nil
 }
 
 // Target selects the last state at or before Revision or Time, of which at most one is set. Without both, it selects the end of the log.
@@ -69,6 +78,14 @@ type Target struct {
 	// IsRepeatable selects a state that stays the same until the next change: the end of the last chain that has a base,
 	// as of the first segment that has reached it.
 	IsRepeatable bool
+}
+
+// String describes a past Target.
+func (t Target) String() string {
+	if t.Revision != 0 {
+		return fmt.Sprint("revision ", t.Revision)
+	}
+	return "the time " + formatTime(t.Time)
 }
 
 // IsPast reports whether t has a Revision or a Time.
@@ -91,41 +108,105 @@ type Batch struct {
 	IsComplete  bool
 }
 
-// Replay passes the changes from start toward target to visit, in revision order, and reads no segment above lastSequence.
-// It returns the last complete Destination, also with an error. start must be the end of a segment.
-func (a Archive) Replay(ctx context.Context, start Point, target Target, lastSequence uint64, visit func(Batch) error) (reached Point, isAtTarget bool, err error) {
-	if reached = start; target.isReachedAt(start) {
-		return reached, true, nil
+// ReplayResult is the one definition of what an archive has saved.
+type ReplayResult struct {
+	// Point is the last restorable state that the replay has reached.
+	Point
+	IsAtTarget bool
+	// The remaining fields cover all segments that the replay has read, also those beyond Point.
+	// LastMark has the last revision of the last segment, and the time of its last mark.
+	LastMark Mark
+	// LastPutRevision and LastChangeRevision are zero if there is no such change.
+	LastPutRevision, LastChangeRevision domain.Revision
+	// IsStopped reports that the last segment records a clean stop, and that no change is pending.
+	IsStopped bool
+	// isInsideDeletion reports that Point precedes the target because of a range deletion.
+	isInsideDeletion bool
+}
+
+// HasPendingChanges reports whether the log has changes beyond Point. At the end of the log, they wait for a range deletion.
+func (r ReplayResult) HasPendingChanges() bool { return r.LastChangeRevision > r.Revision }
+
+// DescribeEnd tells the operator whether writes may be missing from the result of ReplayToEnd.
+func (r ReplayResult) DescribeEnd() string {
+	const unclean = "warning: the log does not end with a clean stop of its backup, so any write after %s is missing"
+	switch {
+	case r.IsStopped:
+		return "the log ends with a clean stop of its backup, and has every write through " + formatTime(r.Time)
+	case r.HasPendingChanges():
+		return fmt.Sprintf(unclean+"; its changes from then until %s are inside a range delete that it has only in part", formatTime(r.Time), formatTime(r.LastMark.Time))
 	}
-	// pending has the segments after reached. All but the last lack their changes, which bounds the memory.
+	return fmt.Sprintf(unclean, formatTime(r.Time))
+}
+
+func (r *ReplayResult) addSegment(segment *Segment) {
+	r.LastMark, r.IsStopped = Mark{segment.Through, segment.GetLastMark().Time}, segment.IsStopped && segment.IsRestorable()
+	for index := range segment.Changes {
+		change := &segment.Changes[index]
+		if r.LastChangeRevision = change.ModRevision; change.IsLive() {
+			r.LastPutRevision = change.ModRevision
+		}
+	}
+}
+
+// ReplayToEnd is Replay through the last segment. It fails if an earlier one is missing, or if start is not of this archive.
+func (a Archive) ReplayToEnd(ctx context.Context, start Point, visit func(Batch) error) (ReplayResult, error) {
+	result := ReplayResult{Point: start, LastMark: Mark{start.Revision, start.Time}}
+	lastSequence, err := a.FindLastSequence(ctx, start.Sequence)
+	if err != nil {
+		return result, err
+	} else if lastSequence > start.Sequence {
+		return a.Replay(ctx, start, Target{}, lastSequence, visit)
+	}
+	segment, err := a.readSegmentAt(ctx, start)
+	if err == nil {
+		result.Point, result.IsStopped = segment.getEndPoint(), segment.IsStopped
+	}
+	return result, err
+}
+
+// Replay passes the changes from start toward target to visit, in revision order, and reads no segment above lastSequence.
+// The result has the last complete Destination, also with an error. start must be the end of a segment. visit may be nil.
+func (a Archive) Replay(ctx context.Context, start Point, target Target, lastSequence uint64, visit func(Batch) error) (ReplayResult, error) {
+	result := ReplayResult{Point: start, IsAtTarget: target.isReachedAt(start), LastMark: Mark{start.Revision, start.Time}}
+	if result.IsAtTarget {
+		return result, nil
+	}
+	// pending has the segments after result.Point. All but the last lack their changes, which bounds the memory.
 	var pending []*Segment
 	for segment, err := range a.readChain(ctx, start, lastSequence) {
 		if err != nil {
-			return reached, false, err
+			result.IsStopped = false
+			return result, err
 		}
 		if len(pending) > 0 {
 			pending[len(pending)-1].Changes = nil
 		}
 		pending = append(pending, segment)
+		result.addSegment(segment)
 		destination := segment.getEndPoint()
-		if isAtTarget = target.isReachedAt(destination); isAtTarget {
-			destination = findDestination(reached, pending, target)
+		isAtTarget := target.isReachedAt(destination)
+		if isAtTarget {
+			destination, result.isInsideDeletion = findDestination(result.Point, pending, target)
 		} else if !segment.IsRestorable() || (!target.Time.IsZero() && segment.GetLastMark().Revision < segment.Through) {
 			continue // A later segment decides how much of this one applies.
 		}
-		if err := a.visitSegments(ctx, pending, destination, visit); err != nil {
-			return reached, false, err
+		if visit != nil {
+			if err := a.visitSegments(ctx, pending, destination, visit); err != nil {
+				result.IsStopped = false
+				return result, err
+			}
 		}
-		if reached, pending = destination, nil; isAtTarget {
+		if result.Point, result.IsAtTarget, pending = destination, isAtTarget, nil; isAtTarget {
 			break
 		}
 	}
-	return reached, isAtTarget, nil
+	return result, nil
 }
 
 // findDestination returns the last restorable state for target, which is in pending or else start.
-func findDestination(start Point, pending []*Segment, target Target) Point {
-	destination := pending[len(pending)-1].getEndPoint()
+func findDestination(start Point, pending []*Segment, target Target) (destination Point, isInsideDeletion bool) {
+	destination = pending[len(pending)-1].getEndPoint()
 	marks, hidden := []Mark{{start.Revision, start.Time}}, []Interval(nil)
 	for _, segment := range pending {
 		marks, hidden = append(marks, segment.Marks[1:]...), append(hidden, segment.Hidden...)
@@ -140,7 +221,7 @@ func findDestination(start Point, pending []*Segment, target Target) Point {
 			destination.Time = mark.Time
 		}
 	}
-	return destination
+	return destination, destination.Revision < limit
 }
 
 func (a Archive) visitSegments(ctx context.Context, pending []*Segment, destination Point, visit func(Batch) error) error {

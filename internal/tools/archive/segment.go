@@ -41,7 +41,7 @@ type Interval struct {
 	End   domain.Revision `json:"end"`
 }
 
-// Header describes a Segment.
+// Header describes a Segment. A reader may ignore the fields of later versions, so segments stay in codec.Version6.
 type Header struct {
 	_         struct{} `since:"6"`
 	ArchiveID uint64   `json:"archive_id"`
@@ -60,6 +60,8 @@ type Header struct {
 	Hidden []Interval `json:"hidden,omitempty"`
 	// Indexes are as in backup.Manifest.
 	Indexes cluster.IndexSettings `json:"indexes,omitzero"`
+	// IsStopped ends the log of a writer that has verified that every write from before its stop signal is restorable.
+	IsStopped bool `json:"is_stopped,omitempty" since:"7"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`
@@ -78,7 +80,7 @@ type Segment struct {
 // Code implements codec.Coder.
 func (s *Segment) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version6, true)
-	c.CodeJSON(&s.Header)
+	c.CodeExtensibleJSON(&s.Header)
 	codec.CodeList(c, &s.Changes, backup.CodeVersion)
 }
 

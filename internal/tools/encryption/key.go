@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"filippo.io/age"
 )
@@ -19,29 +20,82 @@ const signature = "age-encryption.org/"
 // ErrKeyMismatch marks content that needs another key, or none.
 var ErrKeyMismatch = errors.New("--encryption-key does not match")
 
-// Key encrypts with its first identity, and decrypts with any.
+// Key encrypts with its first identity, and decrypts with any. It is immutable.
 type Key struct {
 	recipient  age.Recipient
 	identities []age.Identity
+	// file is nil if the Key has no later versions.
+	file *keyFile
+}
+
+// keyFile has the last valid content of a regular file.
+type keyFile struct {
+	path    string
+	mutex   sync.Mutex
+	content []byte
+	key     *Key
 }
 
 // LoadKey reads a file of age identities, as age-keygen writes it.
 func LoadKey(path string) (*Key, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
+	file := &keyFile{path: path}
+	if err := file.loadContent(); err != nil {
 		return nil, err
+	}
+	// A pipe has its content only once.
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		file.key.file = nil
+	}
+	return file.key, nil
+}
+
+func (f *keyFile) loadContent() error {
+	content, err := os.ReadFile(f.path)
+	if err != nil || (f.key != nil && bytes.Equal(content, f.content)) {
+		return err
 	}
 	// The parser's error may quote the file.
 	identities, _ := age.ParseIdentities(bytes.NewReader(content))
+	var recipient age.Recipient
 	if len(identities) > 0 {
 		switch first := identities[0].(type) {
 		case *age.X25519Identity:
-			return &Key{first.Recipient(), identities}, nil
+			recipient = first.Recipient()
 		case *age.HybridIdentity:
-			return &Key{first.Recipient(), identities}, nil
+			recipient = first.Recipient()
 		}
 	}
-	return nil, fmt.Errorf("%q is not a file of age secret keys; create one with `age-keygen --output FILE`", path)
+	if recipient == nil {
+		return fmt.Errorf("%q is not a file of age secret keys; create one with `age-keygen --output FILE`", f.path)
+	}
+	f.content, f.key = content, &Key{recipient, identities, f}
+	return nil
+}
+
+// Reload returns the Key that the file of k has now, which is the same pointer as long as the content is the same.
+// With an error, it returns the last valid one.
+func (k *Key) Reload() (*Key, error) {
+	if k == nil || k.file == nil {
+		return k, nil
+	}
+	k.file.mutex.Lock()
+	defer k.file.mutex.Unlock()
+	err := k.file.loadContent()
+	return k.file.key, err
+}
+
+// GetCurrent is Reload without the error, since a file may be unreadable while it is being replaced.
+func (k *Key) GetCurrent() *Key {
+	current, _ := k.Reload()
+	return current
+}
+
+// GetFirst returns a Key that has only the identity with which k encrypts, and no file.
+func (k *Key) GetFirst() *Key {
+	if k == nil {
+		return nil
+	}
+	return &Key{recipient: k.recipient, identities: k.identities[:1]}
 }
 
 // Encrypt writes the output of produce to output.

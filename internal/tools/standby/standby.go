@@ -92,7 +92,7 @@ func (r *replayer) replayUntilAbsent(ctx context.Context) error {
 }
 
 func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) error {
-	_, _, err := r.Archive.Replay(ctx, r.position, archive.Target{}, lastSequence, func(batch archive.Batch) error {
+	_, err := r.Archive.Replay(ctx, r.position, archive.Target{}, lastSequence, func(batch archive.Batch) error {
 		destination := batch.Destination.ArchivePosition
 		if destination.Sequence > r.record.Limit.Sequence {
 			if err := r.advanceRecord(ctx, destination, false); err != nil {
