@@ -17,13 +17,23 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-var releaseCommits = map[string]string{"v0.1.0": "2163838", "v0.2.0": "4356233", "v0.3.0": "c3a0061", "v0.4.0": "646295f", "v0.5.0": "b99bb6da"}
+var releaseCommits = map[string]string{
+	"v0.1.0": "2163838", "v0.2.0": "4356233", "v0.3.0": "c3a0061", "v0.4.0": "646295f", "v0.5.0": "b99bb6da", "v0.6.0": "495467d5",
+}
 
-// The release that works together with this one, and its highest format version.
+// The oldest release that works together with this one, and its highest format version.
 const (
 	previousRelease = "v0.5.0"
 	previousVersion = codec.Version5
 )
+
+// runForCompatibleReleases runs test for each release that works together with this one. It passes the path of that
+// release's program, and its highest format version.
+func runForCompatibleReleases(t *testing.T, test func(t *testing.T, program string, version codec.Version)) {
+	for release, version := range map[string]codec.Version{previousRelease: previousVersion, "v0.6.0": codec.Version6} {
+		t.Run(release, func(t *testing.T) { test(t, buildRelease(t, release), version) })
+	}
+}
 
 // buildRelease returns the path of the kshard program of release, which stays in bin/ for later runs.
 func buildRelease(t *testing.T, release string) string {

@@ -18,7 +18,10 @@ import (
 )
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	previous := buildRelease(t, previousRelease)
+	runForCompatibleReleases(t, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, previous string, version codec.Version) {
 	current := harness.BuildKshard(t)
 	f := startCluster(t, previous)
 	config := workload.NewConfig(0.005)
@@ -42,15 +45,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			f.restartNode(index, previous)
 			f.installProgram(current)
 			status := f.getStatus()
-			require.Equal(t, previousVersion, status.FormatVersion)
-			require.Equal(t, previousVersion, status.Nodes[index].MaxFormatVersion)
+			require.Equal(t, version, status.FormatVersion)
+			require.Equal(t, version, status.Nodes[index].MaxFormatVersion)
 			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-			require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", previousVersion))
+			require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", version))
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
-		_, err := f.RunSubcommand(t.Context(), "index", "add", "pods", "--label", "app")
-		require.ErrorContains(t, err, "indexes need format version 6")
+		if version < codec.Version6 {
+			_, err := f.RunSubcommand(t.Context(), "index", "add", "pods", "--label", "app")
+			require.ErrorContains(t, err, "indexes need format version 6")
+		}
 		f.RequireSubcommand(t, "finish-upgrade")
 		require.Equal(t, codec.MaxVersion, f.getStatus().FormatVersion)
 		f.MovePrefix(t, "/registry/leases/", 1)
@@ -66,7 +71,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
-	previous := buildRelease(t, previousRelease)
+	runForCompatibleReleases(t, checkRefusalAfterActivation)
+}
+
+func checkRefusalAfterActivation(t *testing.T, previous string, _ codec.Version) {
 	current := harness.BuildKshard(t)
 	f := startCluster(t, current)
 	f.writeObjects("value")
@@ -95,7 +103,7 @@ func TestMaxFormatVersionPreventsTheActivation(t *testing.T) {
 	f.Restart(t)
 	node := f.GetStatus(t).Nodes[0]
 	f.StopNode(t, node.ID)
-	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 5 to 6")
+	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 5 to 7")
 	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", fmt.Sprint(previousVersion)})...)
 	f.waitForRestart(0, node.PID)
 	_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
@@ -139,7 +147,10 @@ func TestNodeRefusesAClusterInFormatVersion2AndCanGoBack(t *testing.T) {
 }
 
 func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
-	previous := buildRelease(t, previousRelease)
+	runForCompatibleReleases(t, checkKillsInMixedCluster)
+}
+
+func checkKillsInMixedCluster(t *testing.T, previous string, version codec.Version) {
 	programs := []string{previous, harness.BuildKshard(t)}
 	f := startCluster(t, programs[0])
 	for index := 1; index < len(f.GetStatus(t).Nodes); index += 2 {
@@ -157,5 +168,5 @@ func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 	}
-	require.Equal(t, previousVersion, f.getStatus().FormatVersion)
+	require.Equal(t, version, f.getStatus().FormatVersion)
 }
