@@ -48,7 +48,7 @@ type runner struct {
 // Run lists the selected objects, applies the load, reads everything back and checks the
 // history. Canceling ctx during the load ends the load early; the remaining steps still
 // happen. Violations are in the report, not in the error: call Report.Verify.
-func Run(ctx context.Context, config Config) (report *Report, err error) {
+func Run(ctx context.Context, config Config) (*Report, error) {
 	session, err := newSession(ctx, config, config.EventTTL)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,11 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := config.HistoryDirectory
+	return r.runAndCheck(ctx)
+}
+
+func (r *runner) runAndCheck(ctx context.Context) (report *Report, err error) {
+	directory := r.config.HistoryDirectory
 	if directory == "" {
 		if directory, err = os.MkdirTemp("", "kshard-bench-"); err != nil {
 			return nil, err
@@ -73,7 +77,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 		return nil, err
 	}
 	err = r.executePhases(ctx)
-	session.pool.Close()
+	r.pool.Close()
 	if err = errors.Join(err, r.recorder.Close(r.getMetadata())); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -27,15 +26,16 @@ func setUpStore(t *testing.T, kind fault) (*testServer, Config) {
 	config.ReadRate, config.WriteRate, config.ListFraction, config.RaceFraction = 400, 400, 0.05, 0.1
 	config.Warmup, config.Duration = 0, 600*time.Millisecond
 	config.EventTTL, config.CountInterval = 900*time.Millisecond, 50*time.Millisecond
-	config.StrictRevisions = true
+	// Without this limit, a machine that cannot serve those rates would collect a backlog in which no list ends.
+	config.MaxInFlight, config.StrictRevisions = 32, true
 	_, err := Load(t.Context(), config)
 	require.NoError(t, err)
 	config.OnStart = func() { server.runLocked(func() { server.fault = kind }) }
 	return server, config
 }
 
-func runAndVerify(t *testing.T, config Config) *Report {
-	report, err := Run(t.Context(), config)
+func runAndVerify(t *testing.T, config Config, isComplete func(*loadProgress) bool) *Report {
+	report, err := runUntil(t.Context(), config, isComplete)
 	require.NoError(t, err)
 	require.NoError(t, report.Verify(), report.String())
 	return report
@@ -55,12 +55,16 @@ func TestLoadIsIdempotent(t *testing.T) {
 }
 
 func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
-	_, config := setUpStore(t, faultNone)
+	server, config := setUpStore(t, faultNone)
+	server.runLocked(func() { server.expiresResumedWatches = true })
 	config.Duration, config.CompactInterval, config.ProgressInterval = 2*time.Second, 100*time.Millisecond, time.Second
 	config.HotKeyWriters, config.ChurnWorkers, config.FullListType, config.PageSize = 2, 1, dataset.Pods, 50
 	config.RestartAt, config.RestartDowntime = 200*time.Millisecond, 500*time.Millisecond
-	report := runAndVerify(t, config)
-	for _, name := range []string{Read, Write, WriteToWatcher, List, Count, Compact, FullListPage} {
+	operations := []string{Read, Write, WriteToWatcher, List, Count, Compact, FullListPage}
+	report := runAndVerify(t, config, func(p *loadProgress) bool {
+		return p.hasCompleted(operations...) && p.conflictCount.Load() > 0 && p.expiredCount.Load() > 0
+	})
+	for _, name := range operations {
 		assert.Positive(t, report.Operations[name].Count, name)
 	}
 	assert.Positive(t, report.ConflictCount)
@@ -83,14 +87,17 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	}
 
 	config.RestartAt, config.StormAt, config.RangeStream, config.Duration = 0, time.Millisecond, true, 500*time.Millisecond
-	report = runAndVerify(t, config)
+	server.runLocked(func() { server.expiresResumedWatches = false })
+	report = runAndVerify(t, config, func(p *loadProgress) bool { return p.relistCount.Load() > 0 })
 	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
 }
 
 func TestStormOfStreamsEndsTheLoad(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
-	config.StormAt, config.StreamsRelists, config.EndsAfterStorm, config.Duration = 100*time.Millisecond, true, true, 2*time.Minute
-	report := runAndVerify(t, config)
+	config.StormAt, config.StreamsRelists, config.EndsAfterStorm, config.Duration = 100*time.Millisecond, true, true, loadTimeout
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, report.Verify(), report.String())
 	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
 	assert.Less(t, report.MeasuredSeconds, config.Duration.Seconds())
 }
@@ -100,9 +107,12 @@ func TestDependentReadsReplaceOtherReads(t *testing.T) {
 	config.UseReferenceClients()
 	config.Duration, config.ReadRate, config.Clientv3Fraction, config.EventReadFraction = 2*time.Second, 100, 0.5, 1
 	config.RaceFraction, config.Types = 0, []string{dataset.Pods}
-	report := runAndVerify(t, config)
+	report := runAndVerify(t, config, func(p *loadProgress) bool {
+		return p.hasCompleted(Clientv3Read, Clientv3Write) &&
+			p.getCount(Read) > p.getCount(Clientv3Read)+1 && p.getCount(Write) > p.getCount(Clientv3Write)+1
+	})
 	// Every write and delivery asks for a read, and those may be one second of the read rate ahead.
-	assert.Less(t, float64(report.Operations[Read].Count-report.ConflictCount), 4*config.ReadRate)
+	assert.Less(t, float64(report.Operations[Read].Count-report.ConflictCount), (report.MeasuredSeconds+2)*config.ReadRate)
 	for name, total := range map[string]string{Clientv3Read: Read, Clientv3Write: Write} {
 		assert.Positive(t, report.Operations[name].Count, name)
 		assert.Less(t, report.Operations[name].Count, report.Operations[total].Count, name)
@@ -116,7 +126,7 @@ func TestRunAcceptsUnknownOutcomes(t *testing.T) {
 				_, config := setUpStore(t, faultUnknownOutcomes)
 				config.WatchCount, config.KeysOnlySnapshots, config.Duration = watchCount, keysOnly, 2*time.Second
 				config.Dataset.Prefix, config.Dataset.ObjectCount = "/sparse", 6000
-				report := runAndVerify(t, config)
+				report := runAndVerify(t, config, func(p *loadProgress) bool { return p.unknownCount.Load() > 0 })
 				assert.Positive(t, report.UnknownWriteCount)
 				assert.False(t, report.SLOMet)
 			})
@@ -136,15 +146,10 @@ func TestRunDetectsFaultyStores(t *testing.T) {
 			server, config := setUpStore(t, kind)
 			config.FullListType, config.EventTTL, config.WatchCount = dataset.Pods, time.Minute, 100
 			config.RestartAt, config.RestartDowntime = 100*time.Millisecond, 0
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			// A busy machine may send only a few of the requests of one second, none of which meets the fault.
-			startFault := config.OnStart
-			config.Duration, config.OnStart = time.Minute, func() {
-				startFault()
-				server.cancelAfterLoad(time.Second, int(config.WriteRate), cancel)
-			}
-			report, err := Run(ctx, config)
+			config.Duration = time.Second
+			report, err := runUntil(t.Context(), config, func(*loadProgress) bool {
+				return server.evaluateLocked(func() bool { return server.faultyTxnCount >= int(config.WriteRate) })
+			})
 			require.NoError(t, err)
 			require.ErrorIs(t, report.Verify(), ErrViolation)
 			assert.Contains(t, report.Check.ViolationCounts, rule)
@@ -156,7 +161,10 @@ func TestFullListsHonorStartTimeAndCount(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
 	config.Warmup, config.Duration = 0, 3*time.Second
 	config.FullListType, config.FullListAt, config.FullListCount = dataset.Pods, 1500*time.Millisecond, 1
-	report := runAndVerify(t, config)
+	// The load lasts three times as long as the first list, in which a second one would end.
+	report := runAndVerify(t, config, func(p *loadProgress) bool {
+		return p.hasCompleted(FullList) && time.Since(p.startTime) > config.FullListAt+3*p.getLatencies(FullList)[0]
+	})
 	assert.Len(t, report.FullLists, 1)
 	index := slices.IndexFunc(report.Timeline, func(entry TimelineEntry) bool { return entry.Operation == FullListPage })
 	require.GreaterOrEqual(t, index, 0)
@@ -166,7 +174,10 @@ func TestFullListsHonorStartTimeAndCount(t *testing.T) {
 func TestProcessesAreCheckedTogether(t *testing.T) {
 	for kind, isValid := range map[fault]bool{faultUnknownOutcomes: true, faultWrongCount: false} {
 		t.Run(fmt.Sprint("valid=", isValid), func(t *testing.T) {
-			_, config := setUpStore(t, kind)
+			server, config := setUpStore(t, kind)
+			isComplete := func(p *loadProgress) bool {
+				return p.hasCompleted(Write) && server.evaluateLocked(func() bool { return server.injectionCount >= 5 })
+			}
 			config.ProcessCount, config.Duration = 3, 1500*time.Millisecond
 			summaries := make([]*checker.Summary, config.ProcessCount)
 			var group errgroup.Group
@@ -175,7 +186,7 @@ func TestProcessesAreCheckedTogether(t *testing.T) {
 				process.ProcessIndex, process.HistoryDirectory, process.SummaryPath = index, t.TempDir(), filepath.Join(t.TempDir(), "summary")
 				process.StartDelay = time.Duration(index) * 200 * time.Millisecond
 				group.Go(func() (err error) {
-					if _, err = Run(t.Context(), process); err == nil {
+					if _, err = runUntil(t.Context(), process, isComplete); err == nil {
 						summaries[index], err = checker.ReadSummary(process.SummaryPath)
 					}
 					return err
@@ -194,7 +205,7 @@ func TestRoutesHaveIndependentRevisions(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
 	second := startTestServer(t)
 	config.Routes = []Route{{Types: []string{dataset.Events}, Endpoints: []string{second.address}}}
-	runAndVerify(t, config)
+	runAndVerify(t, config, func(*loadProgress) bool { return second.evaluateLocked(func() bool { return len(second.keys) > 0 }) })
 	second.runLocked(func() {
 		require.NotEmpty(t, second.keys)
 		for _, key := range second.keys {
@@ -207,16 +218,13 @@ func TestRunStaysInItsNamespacesAndStopsOnCancel(t *testing.T) {
 	server, config := setUpStore(t, faultNone)
 	data, err := dataset.New(config.Dataset)
 	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	config.Namespaces, config.Duration = data.Namespaces[:1], time.Hour
-	config.OnStart = func() { time.AfterFunc(300*time.Millisecond, cancel) }
+	config.Namespaces, config.Duration = data.Namespaces[:1], 300*time.Millisecond
 	var loadedCount int
 	server.runLocked(func() { loadedCount = len(server.log) })
-	report, err := Run(ctx, config)
-	require.NoError(t, err)
-	require.NoError(t, report.Verify())
-	assert.Less(t, report.MeasuredSeconds, 30.0)
+	// runUntil cancels the context, and fails if the load outlasts that.
+	runAndVerify(t, config, func(*loadProgress) bool {
+		return server.evaluateLocked(func() bool { return len(server.log) > loadedCount })
+	})
 	server.runLocked(func() {
 		require.Greater(t, len(server.log), loadedCount)
 		for _, event := range server.log[loadedCount:] {

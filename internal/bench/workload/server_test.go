@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -57,6 +58,12 @@ type testServer struct {
 	lossyKeys []string
 	// faultyTxnCount is the number of transactions since fault was set.
 	faultyTxnCount int
+	// injectionCount is the number of times that fault has occurred.
+	injectionCount int
+	// expiresResumedWatches delays new watch streams until a compaction has passed disconnectRevision,
+	// the revision at which the first stream ended.
+	expiresResumedWatches bool
+	disconnectRevision    int64
 }
 
 func startTestServer(t *testing.T) *testServer {
@@ -78,7 +85,18 @@ func (s *testServer) runLocked(action func()) {
 	action()
 }
 
-func (s *testServer) injectsFault(kind fault) bool { return s.fault == kind && s.random.IntN(8) == 0 }
+func (s *testServer) evaluateLocked(condition func() bool) (result bool) {
+	s.runLocked(func() { result = condition() })
+	return result
+}
+
+func (s *testServer) injectsFault(kind fault) bool {
+	if s.fault != kind || s.random.IntN(8) != 0 {
+		return false
+	}
+	s.injectionCount++
+	return true
+}
 
 func (s *testServer) getPair(key string, revision int64) *mvccpb.KeyValue {
 	for _, event := range slices.Backward(s.versions[key]) {
@@ -195,17 +213,6 @@ func (s *testServer) runLater(delay time.Duration, action func()) {
 	time.AfterFunc(delay, func() { s.runLocked(action) })
 }
 
-// cancelAfterLoad calls cancel once minDuration has passed and faultyTxnCount has reached minTxnCount.
-func (s *testServer) cancelAfterLoad(minDuration time.Duration, minTxnCount int, cancel func()) {
-	s.runLater(minDuration, func() {
-		if s.faultyTxnCount >= minTxnCount {
-			cancel()
-		} else {
-			s.cancelAfterLoad(10*time.Millisecond, minTxnCount, cancel)
-		}
-	})
-}
-
 func (s *testServer) applyTxn(request *pb.TxnRequest) *pb.TxnResponse {
 	compare := request.Compare[0]
 	pair := s.getPair(string(compare.Key), s.revision)
@@ -290,6 +297,13 @@ func (s *testServer) handleWatchRequest(watches serverWatches, request *pb.Watch
 }
 
 func (s *testServer) Watch(stream grpc.BidiStreamingServer[pb.WatchRequest, pb.WatchResponse]) error {
+	defer s.runLocked(func() { s.disconnectRevision = cmp.Or(s.disconnectRevision, s.revision) })
+	awaitsCompaction := func() bool {
+		return s.expiresResumedWatches && s.disconnectRevision != 0 && s.compactRevision <= s.disconnectRevision+1
+	}
+	for stream.Context().Err() == nil && s.evaluateLocked(awaitsCompaction) {
+		time.Sleep(10 * time.Millisecond)
+	}
 	requests := make(chan *pb.WatchRequest)
 	go func() {
 		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
