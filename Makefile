@@ -7,11 +7,18 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operatio
 # them about ten times slower. It covers their code through TestSeeds, which runs many clusters concurrently.
 SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,coordinator/catalog coordinator/controller/... gateway gateway/watch net/shardclient sequencer)
 
+# The slowest package takes about 16 minutes on 8 cores. The timeout only ends a test that hangs.
+TEST_OPTIONS := -timeout 60m $(TEST_FLAGS)
+
 # Packages under test/ run one at a time, because each starts whole clusters.
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
-CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
+CLUSTER_TEST := go -C test test -count=1 -p 1 $(TEST_OPTIONS)
 
-.PHONY: build build-store build-apiserver demo test simulate simulation-coverage e2e e2e-mishandled-disks e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
+# The packages under test/ that have a target of their own, such as e2e-backup.
+E2E_PACKAGES := backup isolation migration promises upgrade
+E2E_TARGETS := $(addprefix e2e-,mishandled-disks faults $(E2E_PACKAGES) others)
+
+.PHONY: build build-store build-apiserver demo test simulate simulation-coverage e2e $(E2E_TARGETS) lint tools compare compare-wide bin/compare.test
 
 build: build-store build-apiserver
 
@@ -31,26 +38,26 @@ demo: build-store
 
 # Runs the unit, conformance and operations tests, which need only Go.
 test:
-	go test -race -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
-	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/gateway/grpcserver ./internal/net/poller ./internal/net/transport
-	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
-	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
-	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation
-	go -C apiserver test -race $(TEST_FLAGS) ./internal/... ./shim
+	go test -race $(TEST_OPTIONS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
+	go test -race -tags portablepoll $(TEST_OPTIONS) ./internal/gateway/grpcserver ./internal/net/poller ./internal/net/transport
+	go test -race -run '^TestSeeds$$' $(TEST_OPTIONS) ./internal/simulation
+	go test $(TEST_OPTIONS) $(SIMULATED_PACKAGES)
+	go test -short $(TEST_OPTIONS) ./internal/simulation
+	go -C apiserver test -race $(TEST_OPTIONS) ./internal/... ./shim
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
 # The results are never cached, because the coverage test builds its own binary.
 simulate:
-	go test -count=1 -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
+	go test -count=1 $(TEST_OPTIONS) ./internal/simulation/...
 
 # Prints the part of each package's statements that the simulation's seeds execute.
 simulation-coverage:
-	go test -count=1 -v ./internal/simulation/coverage $(TEST_FLAGS)
+	go test -count=1 -v ./internal/simulation/coverage $(TEST_OPTIONS)
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
 # The parts are separate targets, so that CI can run them on separate CPUs.
-e2e: e2e-mishandled-disks e2e-faults e2e-isolation e2e-migration e2e-others
+e2e: $(E2E_TARGETS)
 
 e2e-mishandled-disks:
 	$(CLUSTER_TEST) -run '^TestMishandledDisks$$' ./faults
@@ -58,14 +65,11 @@ e2e-mishandled-disks:
 e2e-faults:
 	$(CLUSTER_TEST) -skip '^TestMishandledDisks$$' ./faults
 
-e2e-isolation:
-	$(CLUSTER_TEST) ./isolation
-
-e2e-migration:
-	$(CLUSTER_TEST) ./migration
+$(addprefix e2e-,$(E2E_PACKAGES)): e2e-%:
+	$(CLUSTER_TEST) ./$*
 
 e2e-others:
-	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults ./isolation ./migration $(GO_ONLY_PACKAGES))")
+	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults $(addprefix ./,$(E2E_PACKAGES)) $(GO_ONLY_PACKAGES))")
 
 # Checks the modules, the scripts and the alert rules. Needs `make tools`.
 lint:
