@@ -13,14 +13,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -183,6 +186,33 @@ func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
 	for _, node := range []*testNode{targetNode, lagging} {
 		c.waitUntilApplied(node, index)
 		require.Contains(t, node.readState(t), fmt.Sprintf("%010d=acknowledged", index))
+	}
+}
+
+// A learner sends more position queries than a voter sends pre-votes.
+func TestRebuildCopiesAStaleLearnerAtMostOnce(t *testing.T) {
+	for _, version := range supportedVersions {
+		for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 130 * time.Millisecond {
+			c, lost, followers := startFilledCluster(t, 4, rafthost.Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+			targetNode, current, learner := followers[0], followers[1], followers[2]
+			c.waitUntilApplied(learner, c.commitMembershipChange(lost, learner.getGroup().ID, raftpb.ConfChangeAddLearnerNode))
+			learner.Crash()
+			c.commitValues(lost, 5)
+			c.RunFor(3 * time.Second)
+			c.restartInVersion(version, []*testNode{targetNode, current, learner}, []*testNode{learner})
+			staleTransfers := map[uint64]bool{}
+			c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+				if request, isChunkRequest := message.(*snapshot.ChunkRequest); isChunkRequest && to == learner.id {
+					staleTransfers[request.Transfer] = true
+				}
+				_, isRaftMessage := message.(*raftgroup.RaftMessage)
+				return !isRaftMessage || targetNode.hasAlarm(cluster.AlarmDamaged, false)
+			}
+			c.RunFor(4*time.Second + offset) // targetNode truncates its log again.
+			flipByte(t, targetNode.disk, targetNode.findDatabaseFile(t, "*.blob"), findValue)
+			c.waitUntil("the alarm is resolved", func() bool { return targetNode.hasAlarm(cluster.AlarmDamaged, true) })
+			require.LessOrEqual(t, len(staleTransfers), 1)
+		}
 	}
 }
 

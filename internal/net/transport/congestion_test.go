@@ -41,7 +41,9 @@ func TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements(t *testing.T) {
 	peer := acceptPeer(t, listener)
 	_, err := (&frameReader{source: peer}).readFrames(make([]byte, bulkBufferSize))
 	require.NoError(t, err)
-	time.Sleep(2 * time.Second)
+	var silent *connection
+	node.runOnLoop(func() { silent = node.getLink(linkID{peer: 2}).connections[0] })
+	require.Eventually(t, func() bool { return silent.silentCheckCount.Load() >= maxSilentCheckCount/2 }, testTimeout, time.Millisecond)
 
 	message := codec.Append(nil, &wire.Envelope{Message: &echoMessage{}})
 	startTime := time.Now()
@@ -101,9 +103,9 @@ func TestRedialRateIsBoundedOverAllPeers(t *testing.T) {
 	})
 	startTime := time.Now()
 	time.Sleep(3 * time.Second)
+	require.Eventually(t, func() bool { return dialCount.Load() > peerCount }, testTimeout, time.Millisecond)
 	// A link's backoff reaches the limit after 9 dials, and the jitter at most halves it.
 	require.Less(t, dialCount.Load(), int64(9*peerCount+2*time.Since(startTime)/redialSpacing))
-	require.Greater(t, dialCount.Load(), int64(peerCount))
 }
 
 func TestInboundConnectionEndsTheBackoff(t *testing.T) {
