@@ -11,7 +11,7 @@ import (
 
 // toolLayers has the layer of each package under tools. A package may import only those of lower layers.
 var toolLayers = map[string]int{
-	"devcluster": 1, "encryption": 1, "objectstore": 1, "paging": 1, "recovery": 1,
+	"devcluster": 1, "encryption": 1, "objectstore": 1, "objectstore/s3test": 1, "paging": 1, "recovery": 1,
 	"backup": 2, "checklist": 2, "etcdclient": 2,
 	"archive": 3, "clusterclient": 3,
 	"clusterclient/clustertest": 4, "export": 4, "kubecheck": 4, "restore": 4,

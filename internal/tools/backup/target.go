@@ -55,6 +55,9 @@ func (t Target) checkReplacement(ctx context.Context, manifest Manifest, isEmpty
 	existing, err := t.Store.OpenObject(ctx, "")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if errors.Is(err, fs.ErrPermission) {
+		// S3 also denies the read of an absent key to credentials that cannot list.
+		return fmt.Errorf("%w: %w", objectstore.ErrCreateOnly, err)
 	} else if err != nil {
 		return err
 	}

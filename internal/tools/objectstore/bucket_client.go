@@ -2,9 +2,7 @@ package objectstore
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -18,11 +16,14 @@ import (
 
 const (
 	accessKeyVariable, secretKeyVariable = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"
+	environmentSource                    = "environment"
 	defaultEndpoint                      = "https://s3.amazonaws.com"
 	// stallTimeout ends a connection that transfers no byte in either direction.
 	stallTimeout = 30 * time.Second
-	// maxAttemptCount keeps an outage short for callers that retry by themselves.
-	maxAttemptCount = 5
+	// completionTimeout replaces it for CompleteMultipartUpload, for which a server may need minutes.
+	completionTimeout = 10 * time.Minute
+	// maxAttemptCount lets the client follow a response that names the bucket's region. retryCall does the other repetitions.
+	maxAttemptCount = 2
 )
 
 var bucketParameters = []string{"endpoint", "region", "credentials"}
@@ -42,16 +43,18 @@ func openBucket(location *url.URL) (Store, error) {
 	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the endpoint of URL %q must have the form https://HOST[:PORT] or http://HOST[:PORT]", store)
 	}
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	transport, err := newTransport(endpoint.Scheme == "https", stallTimeout)
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext = dialWithStallTimeout
-	options := &minio.Options{
-		Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: maxAttemptCount, Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
-	}
-	if options.Creds, err = selectCredentials(parameters.Get("credentials")); err == nil {
-		store.client, err = minio.New(endpoint.Host, options)
+	source := cmp.Or(parameters.Get("credentials"), environmentSource)
+	store.canRenewCredentials = source != environmentSource
+	store.hasOrderedListings = s3utils.IsAmazonEndpoint(*endpoint) && !s3utils.IsS3ExpressBucket(store.bucket)
+	if store.credentials, err = selectCredentials(source); err == nil {
+		store.client.Client, err = minio.New(endpoint.Host, &minio.Options{
+			Creds: store.credentials, Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: maxAttemptCount,
+			Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("URL %q: %w", store, err)
@@ -62,7 +65,7 @@ func openBucket(location *url.URL) (Store, error) {
 // selectCredentials uses exactly one source. Only "iam" contacts a metadata or token service.
 func selectCredentials(source string) (*credentials.Credentials, error) {
 	switch source {
-	case "", "environment":
+	case environmentSource:
 		if os.Getenv(accessKeyVariable) == "" || os.Getenv(secretKeyVariable) == "" {
 			return nil, fmt.Errorf("set %s and %s, or add the parameter credentials=file or credentials=iam", accessKeyVariable, secretKeyVariable)
 		}
@@ -73,25 +76,4 @@ func selectCredentials(source string) (*credentials.Credentials, error) {
 		return credentials.NewIAM(""), nil
 	}
 	return nil, fmt.Errorf("parameter credentials is %q, but must be environment, file or iam", source)
-}
-
-func dialWithStallTimeout(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: stallTimeout}).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return stallLimitedConnection{connection}, nil
-}
-
-// stallLimitedConnection extends both deadlines at each call, because a read is pending throughout an upload.
-type stallLimitedConnection struct{ net.Conn }
-
-func (c stallLimitedConnection) Read(data []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // It fails only if the connection is closed.
-	return c.Conn.Read(data)
-}
-
-func (c stallLimitedConnection) Write(data []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout))
-	return c.Conn.Write(data)
 }

@@ -6,17 +6,27 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"regexp"
 )
 
+var (
+	// ErrCreateOnly is a result of the checkTarget of WriteObject, with which a bucket creates the object but does not replace it.
+	ErrCreateOnly = errors.New("an object that cannot be read is never replaced")
+	// ErrCredentialsExpired ends all calls of this process.
+	ErrCredentialsExpired = errors.New("the credentials in the environment have expired; restart the command with new ones, or use the parameter credentials=file or credentials=iam")
+)
+
 // Store holds the objects below one location. Names are separated by slashes, and the empty name is the location itself.
+// A denied call fails with fs.ErrPermission. A bucket repeats a call that fails otherwise for up to 2 minutes, but CreateObject only for seconds.
 type Store interface {
 	// OpenObject returns the content of an object. The error is fs.ErrNotExist if there is none.
 	OpenObject(ctx context.Context, name string) (io.ReadCloser, error)
 	// CreateObject fails with fs.ErrExist if the object exists. Of concurrent calls, at most one succeeds.
+	// A call whose first request has succeeded without a response also fails so.
 	CreateObject(ctx context.Context, name string, data []byte) error
 	// WriteObject creates or replaces an object with the output of produce. It calls checkTarget before and after
 	// produce. If either function fails, the object is unchanged.

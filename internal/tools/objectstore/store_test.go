@@ -19,13 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func setCredentials(t *testing.T) {
-	t.Setenv(accessKeyVariable, "access")
-	t.Setenv(secretKeyVariable, "secret")
-}
-
 func TestOpenRefusesInvalidLocations(t *testing.T) {
-	setCredentials(t)
 	for location, expected := range map[string]string{
 		"":                                   "is empty",
 		"gs://bucket/key":                    "only s3 and file",
@@ -78,7 +72,6 @@ func TestDirectoryCreatesAnObjectOnce(t *testing.T) {
 }
 
 func TestDownloadContinuesAfterABrokenConnection(t *testing.T) {
-	setCredentials(t)
 	content := []byte(strings.Repeat("0123456789", 1000))
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("ETag", `"tag"`)
