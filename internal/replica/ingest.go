@@ -79,8 +79,9 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		}
 		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
 	}
-	// A delayed copy of a batch could recreate a key whose deletion has been discarded.
-	m.Versions = slices.DeleteFunc(m.Versions, func(version domain.StoredVersion) bool { return version.ModRevision <= a.state.CompleteRevision })
+	// A delayed copy of a batch could recreate a key whose deletion has been discarded, or change one that a revert has checked.
+	skippedRevision := max(a.state.CompleteRevision, a.state.FencedRevision)
+	m.Versions = slices.DeleteFunc(m.Versions, func(version domain.StoredVersion) bool { return version.ModRevision <= skippedRevision })
 	shiftDeadlines(m.Versions, a.state.Elapsed)
 	if !a.verifier.verifyStoredVersions(m.Versions) || a.verifier.hasAlteredRecords() {
 		result.status = wire.StatusBusy
@@ -100,7 +101,7 @@ func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *appl
 		}
 		return err
 	}
-	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision, s.CompleteRevision = m.ID, s.LastRevision, 0, 0, 0
+	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision, s.CompleteRevision, s.FencedRevision = m.ID, s.LastRevision, 0, 0, 0, 0
 	s.ReleaseCount++
 	result.hasNewDeletions = s.deletions.discardIntervals(cluster.MaxRevision)
 	result.hasNewOwnership, result.hasGarbage = true, true

@@ -16,6 +16,7 @@ type amendIngestCommand struct {
 	ID               uint64
 	CompleteRevision domain.Revision
 	Deadlines        []domain.StoredVersion
+	FencedRevision   domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -24,6 +25,9 @@ func (m *amendIngestCommand) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.ID)
 	codec.CodeInt(c, &m.CompleteRevision)
 	codec.CodeList(c, &m.Deadlines, (*domain.StoredVersion).Code)
+	if c.RequireVersion(codec.Version7, m.FencedRevision != 0) {
+		codec.CodeInt(c, &m.FencedRevision)
+	}
 }
 
 func (*amendIngestCommand) getKind() uint8 { return kindAmendIngest }
@@ -36,6 +40,9 @@ func (m *amendIngestCommand) apply(a *applier, writer *mvcc.Writer, result *appl
 	if m.CompleteRevision > a.state.CompleteRevision {
 		a.state.CompleteRevision, result.hasNewOwnership = m.CompleteRevision, true
 	}
+	if m.FencedRevision > a.state.FencedRevision {
+		a.state.FencedRevision, result.hasNewOwnership = m.FencedRevision, true
+	}
 	shiftDeadlines(m.Deadlines, a.state.Elapsed)
 	isComplete, err := writer.ReplaceDeadlines(m.Deadlines, maxAmendedBytes)
 	if !isComplete {
@@ -45,5 +52,6 @@ func (m *amendIngestCommand) apply(a *applier, writer *mvcc.Writer, result *appl
 }
 
 func (l *leader) handleAmendIngest(caller eventloop.Caller, request *wire.AmendIngestRequest) {
-	l.proposeIngestEntry(caller, request.ID, &amendIngestCommand{ID: request.ID, CompleteRevision: request.CompleteRevision, Deadlines: request.Deadlines}, false)
+	body := &amendIngestCommand{ID: request.ID, CompleteRevision: request.CompleteRevision, Deadlines: request.Deadlines, FencedRevision: request.FencedRevision}
+	l.proposeIngestEntry(caller, request.ID, body, false)
 }

@@ -101,3 +101,23 @@ func TestResetOfAnIngestReportsGarbage(t *testing.T) {
 	require.False(t, a.applyCommand(&ingestCommand{ID: 1, IsChecked: true, Versions: newLeasedVersion(time.Second, 0)}).hasGarbage)
 	require.True(t, a.applyCommand(&ingestCommand{ID: 2, IsChecked: true}).hasGarbage)
 }
+
+func TestFenceSkipsLateVersionsAndPermitsNoDiscard(t *testing.T) {
+	a := newTestApplier(t)
+	storeVersion := func(id uint64, revision domain.Revision) (storedRevision domain.Revision) {
+		versions := newLeasedVersion(time.Second, 0)
+		versions[0].ModRevision = revision
+		require.Equal(t, wire.StatusOK, a.applyCommand(&ingestCommand{ID: id, IsChecked: true, Versions: versions}).status)
+		stored, err := a.store.Get(testKey, 10)
+		require.NoError(t, err)
+		return stored.ModRevision
+	}
+	a.applyCommand(&ingestCommand{ID: 1, IsChecked: true})
+	require.EqualValues(t, 2, storeVersion(1, 2))
+	require.True(t, a.applyCommand(&amendIngestCommand{ID: 1, FencedRevision: 5}).hasNewOwnership)
+	require.Zero(t, a.state.CompleteRevision)
+	require.EqualValues(t, 2, storeVersion(1, 5))
+	require.EqualValues(t, 6, storeVersion(1, 6))
+	a.applyCommand(&ingestCommand{ID: 2, IsChecked: true})
+	require.EqualValues(t, 5, storeVersion(2, 5), "the next ingest may store any revision")
+}

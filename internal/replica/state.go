@@ -118,6 +118,8 @@ type ownership struct {
 	ResetRevision domain.Revision
 	// CompleteRevision is the revision through which that ingest has stored all its versions, or zero.
 	CompleteRevision domain.Revision
+	// FencedRevision is the revision through which that ingest may store no further version, or zero.
+	FencedRevision domain.Revision
 	// UndoFloor is the lowest read revision on which a write with wire.CompareLastChange may be based.
 	UndoFloor domain.Revision
 }
@@ -134,6 +136,9 @@ func (o *ownership) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version5, o.CompleteRevision != 0 || o.UndoFloor != 0) {
 		codec.CodeInt(c, &o.CompleteRevision)
 		codec.CodeInt(c, &o.UndoFloor)
+	}
+	if c.RequireVersion(codec.Version7, o.FencedRevision != 0) {
+		codec.CodeInt(c, &o.FencedRevision)
 	}
 }
 

@@ -45,7 +45,8 @@ func (s *State) FindContinuousBackup(archiveID uint64) int {
 // Standby is the progress of an ingest that follows an archive. Any number of commands may work on it.
 //
 // A command raises Limit before it stores a version above it. Once IsPromoting is set, Limit is final, so no
-// command stores a later version, and the cluster may open as soon as Stored has reached Limit.
+// command stores a later version, and the cluster may open as soon as Stored has reached Limit. Once RevertRevision
+// is set, Stored is final too and stays below Limit, and the cluster may open only after a revert to Stored.
 type Standby struct {
 	IngestID  uint64 `json:"ingest_id"`
 	ArchiveID uint64 `json:"archive_id"`
@@ -53,6 +54,16 @@ type Standby struct {
 	Stored      ArchivePosition `json:"stored"`
 	Limit       ArchivePosition `json:"limit"`
 	IsPromoting bool            `json:"is_promoting,omitempty"`
+	// RevertRevision, unless zero, is below the revisions of the versions that undo the changes above Stored.
+	RevertRevision domain.Revision `json:"revert_revision,omitempty" since:"7"`
+}
+
+// GetFinalPosition returns the state with which the cluster would open if a promotion began now.
+func (s *Standby) GetFinalPosition() ArchivePosition {
+	if s.RevertRevision != 0 {
+		return s.Stored
+	}
+	return s.Limit
 }
 
 // ArchivePosition is a revision that an archive can restore.

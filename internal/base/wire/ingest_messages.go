@@ -14,6 +14,8 @@ type AmendIngestRequest struct {
 	// Deadlines have the Key and ModRevision of live versions, and new remaining TTLs. Request.Number orders
 	// the updates of one version.
 	Deadlines []domain.StoredVersion
+	// FencedRevision, unless zero, makes the shard skip all versions through it from now on. It permits no discard.
+	FencedRevision domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -23,6 +25,9 @@ func (m *AmendIngestRequest) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.ID)
 	codec.CodeInt(c, &m.CompleteRevision)
 	codec.CodeList(c, &m.Deadlines, (*domain.StoredVersion).Code)
+	if c.RequireVersion(codec.Version7, m.FencedRevision != 0) {
+		codec.CodeInt(c, &m.FencedRevision)
+	}
 }
 
 // GetKind implements Message.

@@ -36,6 +36,21 @@ func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
 	if _, err := s.Catalog.Execute(task, catalogstate.BeginIngest{ID: request.ID, HistoryFloor: request.Revision}); err != nil {
 		return err
 	}
+	return s.amendOwners(task, wire.AmendIngestRequest{ID: request.ID, CompleteRevision: request.Revision})
+}
+
+func (s Server) fenceVersions(task *eventloop.Task, request *Request) (domain.Revision, error) {
+	if err := s.checkCurrentIngest(task, request.ID); err != nil {
+		return 0, err
+	}
+	if err := s.amendOwners(task, wire.AmendIngestRequest{ID: request.ID, FencedRevision: request.Revision}); err != nil {
+		return 0, err
+	}
+	return s.advanceSequencer(task, request.Revision)
+}
+
+// amendOwners sends amendment to each shard that owns a span.
+func (s Server) amendOwners(task *eventloop.Task, amendment wire.AmendIngestRequest) error {
 	// A shard that was added during the ingest does not know it, and owns no span.
 	var shards []domain.ShardID
 	for _, route := range s.View.GetState().Routing {
@@ -43,6 +58,8 @@ func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
 	}
 	slices.Sort(shards)
 	return s.callShards(task, slices.Compact(shards), func(target wire.Target) wire.ShardRequest {
-		return &wire.AmendIngestRequest{Target: target, ID: request.ID, CompleteRevision: request.Revision}
+		request := amendment
+		request.Target = target
+		return &request
 	})
 }

@@ -86,6 +86,10 @@ const (
 	AdvanceStandby
 	// FindSplit returns as NextKey the key of Span that follows KeyCount others at Revision, or else the end of the first shard's part.
 	FindSplit
+	// Fence makes the shards skip all later copies of the versions through Revision in the ingest ID. It returns what Advance does.
+	Fence
+	// ReadStoredHistory is ReadStored of the state at After, which must not be below a Revision of DiscardHistory.
+	ReadStoredHistory
 )
 
 // NoHistory is the HistoryFloor that makes all earlier watches expire.
@@ -99,6 +103,17 @@ func (o Operation) hasClusterID() bool {
 // isAllowedForReaders reports whether a backup needs the operation. None of those changes a key.
 func (o Operation) isAllowedForReaders() bool {
 	return slices.Contains([]Operation{Describe, ReadPage, FindReadable, CheckLeader, ReadClock, ReadRevision, ReadChanges, ReportBackup, FindSplit}, o)
+}
+
+// getFormatVersion returns the version that must be active for m, and that its sender can decode.
+func (m *Request) getFormatVersion() codec.Version {
+	switch {
+	case m.Operation >= Fence || (m.Standby != nil && m.Standby.RevertRevision != 0):
+		return codec.Version7
+	case m.Operation >= ReadRevision:
+		return codec.Version6
+	}
+	return codec.MinActiveVersion
 }
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each
@@ -179,7 +194,7 @@ func (m *Reply) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version6, len(m.Hidden) > 0 || m.HasGap || m.Standby != nil) {
 		codec.CodeList(c, &m.Hidden, (*wire.HiddenInterval).Code)
 		c.CodeBool(&m.HasGap)
-		c.CodeJSON(&m.Standby)
+		c.CodeExtensibleJSON(&m.Standby) // A reader that ignores RevertRevision waits for Stored to reach Limit.
 	}
 }
 

@@ -55,11 +55,7 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, isReader bool, 
 	}
 	var encoded []byte
 	task.RunInBackground(func() {
-		version := codec.MinActiveVersion
-		if request.Operation >= ReadRevision {
-			version = codec.Version6
-		}
-		encoded, err = codec.AppendInVersion(NewBuffer(reply.KeyValues), version, &reply)
+		encoded, err = codec.AppendInVersion(NewBuffer(reply.KeyValues), request.getFormatVersion(), &reply)
 	})
 	return encoded, err
 }
@@ -72,8 +68,8 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	if clusterID := s.View.GetState().ClusterID; request.Operation.hasClusterID() && request.ID != 0 && request.ID != clusterID {
 		return reply, fmt.Errorf("the command started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, clusterID)
 	}
-	if request.Operation >= ReadRevision && !task.Loop.IsVersionActive(codec.Version6) {
-		return reply, fmt.Errorf("operation %s needs format version %d; run `kshard finish-upgrade`", request.Operation, codec.Version6)
+	if version := request.getFormatVersion(); version > codec.MinActiveVersion && !task.Loop.IsVersionActive(version) {
+		return reply, fmt.Errorf("operation %s needs format version %d; run `kshard finish-upgrade`", request.Operation, version)
 	}
 	switch request.Operation {
 	case ReadRevision:
@@ -113,8 +109,12 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 		err = s.discardHistory(task, request)
 	case Advance:
 		reply.Revision, err = s.advanceSequencer(task, request.Revision)
+	case Fence:
+		reply.Revision, err = s.fenceVersions(task, request)
 	case ReadStored:
-		return s.readStored(task, request)
+		return s.readStored(task, request, request.Revision)
+	case ReadStoredHistory:
+		return s.readStored(task, request, request.After)
 	case Finish:
 		if err = s.finishIngest(task, request); err == nil {
 			err = s.waitForSeals(task)
@@ -212,8 +212,8 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 	return newPage(page, hasMore, span, request.Span), err
 }
 
-func (s Server) readStored(task *eventloop.Task, request *Request) (Reply, error) {
-	reply, err := s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: request.Revision, Closed: request.Revision, KeysOnly: request.IsKeysOnly})
+func (s Server) readStored(task *eventloop.Task, request *Request, revision domain.Revision) (Reply, error) {
+	reply, err := s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: revision, Closed: request.Revision, KeysOnly: request.IsKeysOnly})
 	if err != nil {
 		return reply, err
 	}
@@ -224,7 +224,9 @@ func (s Server) readStored(task *eventloop.Task, request *Request) (Reply, error
 func (s Server) scanShard(task *eventloop.Task, request wire.ScanRequest) (Reply, error) {
 	request.Limit = math.MaxInt32
 	reply, span := s.Shards.Scan(task, request)
-	if reply.Status != wire.StatusOK {
+	if reply.Status == wire.StatusCompacted && request.Revision < request.Closed {
+		return Reply{}, fmt.Errorf("the owner of key %q has compacted revision %d", span.Start, request.Revision)
+	} else if reply.Status != wire.StatusOK {
 		return Reply{}, newUnavailableError("the owner of key %q answered %q", span.Start, reply.Status)
 	}
 	reply.ConvertDeadlines()

@@ -89,6 +89,8 @@ func (c AdvanceStandby) apply(t *transaction) error {
 	case current == nil:
 		t.Standby = &next
 		return nil
+	case current.RevertRevision != 0:
+		return nil
 	}
 	if next.Limit.Sequence < current.Limit.Sequence || (current.IsPromoting && !failpoint.IsEnabled("standby-advances-during-promotion")) {
 		next.Limit = current.Limit
@@ -96,7 +98,9 @@ func (c AdvanceStandby) apply(t *transaction) error {
 	if next.Stored.Sequence < current.Stored.Sequence {
 		next.Stored = current.Stored
 	}
-	next.IsPromoting = next.IsPromoting || current.IsPromoting
+	if next.IsPromoting = next.IsPromoting || current.IsPromoting; !next.IsPromoting || next.Stored.Revision >= next.Limit.Revision {
+		next.RevertRevision = 0
+	}
 	t.Standby = &next
 	return nil
 }
