@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
@@ -12,14 +11,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
-	"github.com/rovana-cloud/kshard/internal/tools/restore"
+	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
 const (
 	// listInterval is the time without progress after which a command looks for later segments.
-	listInterval    = 5 * time.Second
-	discardInterval = 30 * time.Second
-	maxRetryDelay   = 10 * time.Second
+	listInterval  = 5 * time.Second
+	maxRetryDelay = 10 * time.Second
 )
 
 var errReplaced = errors.New("the cluster is no longer this standby: another command has aborted or replaced it")
@@ -34,7 +32,7 @@ type follower struct {
 }
 
 // Follow loads the empty cluster, or continues a standby. It returns nil once a promotion has begun or ctx has ended.
-// After it has started to follow, only the replacement of the standby makes it fail.
+// After it has started to follow, it fails only at the replacement of the standby, an oversized object or expired credentials.
 func Follow(ctx context.Context, options Options) error {
 	for f := (&follower{Options: options}); ; {
 		err := f.runSession(ctx)
@@ -44,7 +42,7 @@ func Follow(ctx context.Context, options Options) error {
 			return nil
 		case f.ingestID != 0 && ctx.Err() != nil:
 			return nil
-		case f.ingestID == 0 || errors.Is(err, errReplaced):
+		case f.ingestID == 0 || errors.Is(err, errReplaced) || errors.Is(err, errUnverified) || errors.Is(err, objectstore.ErrCredentialsExpired):
 			return err
 		case err != nil:
 			// The first failure may be the end of a promotion, which the next session reports.
@@ -73,63 +71,44 @@ func (f *follower) runSession(ctx context.Context) error {
 	case (f.ingestID != 0 && !state.IsIngesting) || (record != nil && record.IsPromoting):
 		return errPromoting
 	case record == nil:
-		return f.loadCluster(ctx, c, 0)
+		return f.loadAndRecordIngest(ctx, c, 0)
 	}
 	r := newReplayer(f.Options, c, *record)
-	if err = f.followSegments(ctx, r); !archive.IsDamage(err) && !errors.Is(err, archive.ErrGap) {
+	err = f.followSegments(ctx, r)
+	if errors.Is(err, errPromoting) {
 		return err
 	}
-	err = fmt.Errorf("the standby stays at %v: %w", r.position, err)
-	bases, listErr := f.Archive.ListBases(ctx)
-	if !slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence }) {
+	hasLaterBase, listErr := r.canLoadLaterBase(ctx, err)
+	if err = fmt.Errorf("the standby stays at %v: %w", r.position, err); !hasLaterBase {
 		return errors.Join(err, listErr)
 	}
 	f.Reporter.ReportMessage("warning: %v; loading a later base, during which no promotion is possible", err)
-	return f.loadCluster(ctx, c, record.ArchiveID)
+	return f.loadAndRecordIngest(ctx, c, record.ArchiveID)
 }
 
-// loadCluster replaces the cluster's data by the end of the archive, which must have archiveID unless that is zero.
-func (f *follower) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) error {
-	if err := restore.CheckEmpty(ctx, c); err != nil {
-		return err
-	}
-	file, point, err := archive.Assembler{Archive: *f.Archive, Reporter: f.Reporter}.AssembleFile(ctx)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if archiveID != 0 && point.ArchiveID != archiveID {
-		return fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, point.ArchiveID)
-	}
-	loaded, err := restore.LoadFile(ctx, c, file, f.MinRevision, f.Reporter)
-	if loaded.ID != 0 && f.ingestID != 0 {
-		f.ingestID = loaded.ID
-	}
-	if err == nil {
-		position := point.ArchivePosition
-		_, err = loaded.AdvanceStandby(ctx, cluster.Standby{IngestID: loaded.ID, ArchiveID: point.ArchiveID, Stored: position, Limit: position})
-	}
-	if err == nil {
-		f.ingestID = loaded.ID
-		f.Reporter.ReportMessage("loaded and verified %d objects at %v", loaded.ObjectCount, point)
+func (f *follower) loadAndRecordIngest(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) error {
+	ingestID, err := f.loadCluster(ctx, c, archiveID)
+	if err == nil || (ingestID != 0 && f.ingestID != 0) {
+		f.ingestID = ingestID
 	}
 	return err
 }
 
+// followSegments returns only with an error.
 func (f *follower) followSegments(ctx context.Context, r *replayer) error {
-	err := r.replayToEnd(ctx)
+	_, err := r.replayToEnd(ctx)
 	if err == nil {
 		f.ingestID = r.ingest.ID
 		f.Reporter.ReportMessage("ready for the promotion: following after %v", r.position)
 	} else if errors.Is(err, archive.ErrGap) {
 		f.ingestID = r.ingest.ID // The next base ends it.
 	}
-	for progressTime, discardTime := time.Now(), (time.Time{}); err == nil; {
+	for progressTime := time.Now(); err == nil; {
 		previous := r.position.Sequence
 		if time.Since(progressTime) < listInterval {
-			err = r.replayUntilAbsent(ctx)
-		} else if progressTime, err = time.Now(), r.replayToEnd(ctx); err == nil {
-			err = r.advanceRecord(ctx, r.position.ArchivePosition, false) // This notices a promotion.
+			_, err = r.replayUntilAbsent(ctx)
+		} else if _, err = r.replayToEnd(ctx); err == nil {
+			progressTime, err = time.Now(), r.advanceRecord(ctx, cluster.Standby{}) // This notices a promotion.
 		}
 		if r.position.Sequence > previous {
 			progressTime, f.retryDelay = time.Now(), 0
@@ -137,8 +116,8 @@ func (f *follower) followSegments(ctx context.Context, r *replayer) error {
 		if err == nil && r.record.IsPromoting {
 			return errPromoting
 		}
-		if err == nil && time.Since(discardTime) >= discardInterval {
-			discardTime, err = time.Now(), r.ingest.DiscardHistory(ctx, r.position.Revision)
+		if err == nil {
+			err = r.discardHistoryIfDue(ctx)
 		}
 		if err == nil {
 			err = backoff.Sleep(ctx, pollInterval)

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
@@ -20,68 +22,155 @@ const (
 	followerTimeout = 10 * time.Second
 )
 
-// Promote stores the remaining changes of the archive, if there is one, and opens the standby to clients. It may be repeated.
+// loadRequiredError means that only loadCluster can bring the standby to the end of the archive.
+type loadRequiredError struct{ error }
+
+// Promote brings the standby to the end of the archive, if there is one, and opens it to clients. It may be repeated
+// after any failure, and after its success.
 func Promote(ctx context.Context, options Options) (archive.Point, error) {
 	c, err := options.Connect(ctx)
 	if err != nil {
 		return archive.Point{}, err
 	}
 	defer c.Close()
-	record := c.State.GetStandby()
-	if record == nil {
-		return archive.Point{}, errors.New("the cluster is no standby, or is still being loaded; nothing was changed")
-	}
-	r := newReplayer(options, c, *record)
-	clock, err := restore.StartFloorClock(ctx, c, record.Limit.Ceiling, record.Limit.Time, options.MinRevision)
-	if err != nil {
-		return r.position, err
-	}
-	if r.Archive != nil && !record.IsPromoting {
-		if err := r.checkSourceStopped(ctx); err != nil && !errors.Is(err, errPromoting) {
-			return r.position, err
+	position, err := promoteCluster(ctx, options, c)
+	if _, needsLoad := errors.AsType[loadRequiredError](err); needsLoad && options.Archive != nil {
+		options.Reporter.ReportMessage("warning: %v; loading the whole backup", err)
+		if _, err = options.loadCluster(ctx, c, c.State.Standby.ArchiveID); err == nil {
+			err = c.Refresh(ctx)
+		}
+		if err == nil {
+			position, err = promoteCluster(ctx, options, c)
 		}
 	}
-	if err := r.advanceRecord(ctx, r.position.ArchivePosition, true); err != nil {
-		return r.position, err
-	}
-	if err := r.storeThroughLimit(ctx); err != nil {
-		return r.position, fmt.Errorf("%w\nThe standby has a part of the changes through revision %d, and stays closed. Repeat the command with the LOCATION", err, r.record.Limit.Revision)
-	}
-	if err = clock.WaitForFloor(ctx); err == nil {
-		err = r.ingest.FinishWithoutHistory(ctx, max(clock.GetRevision(), r.record.Limit.Ceiling))
-	}
-	return archive.Point{ArchivePosition: r.record.Limit}, err
+	return archive.Point{ArchivePosition: position}, err
 }
 
-// checkSourceStopped stores the archive's changes. It fails if clients still write to the source. Its waits overlap that for the floor.
-func (r *replayer) checkSourceStopped(ctx context.Context) error {
-	for _, delay := range []time.Duration{0, settleDelay, quietPeriod} {
-		if err := backoff.Sleep(ctx, delay); err != nil {
+func promoteCluster(ctx context.Context, options Options, c *clusterclient.Cluster) (position cluster.ArchivePosition, err error) {
+	state, record := c.State, c.State.Standby
+	switch {
+	case record == nil || (record.IngestID != state.IngestID && !state.IsIngesting):
+		return position, errors.New("the cluster is no standby, or is still being loaded; nothing was changed")
+	case record.IngestID != state.IngestID:
+		return position, loadRequiredError{errors.New("a load of the standby is unfinished, which only a command with the LOCATION can complete")}
+	}
+	r := newReplayer(options, c, *record)
+	if state.IsIngesting {
+		err = r.promoteStandby(ctx)
+	} else {
+		err = r.confirmPromotion(ctx)
+	}
+	return r.record.GetFinalPosition(), err
+}
+
+// promoteStandby makes Limit final only after its waits, so that an interruption rarely costs a load.
+func (r *replayer) promoteStandby(ctx context.Context) error {
+	clock, err := restore.StartFloorClock(ctx, r.ingest.Cluster, r.record.Limit.Ceiling, r.record.Limit.Time, r.MinRevision)
+	if err != nil {
+		return err
+	}
+	endDescription := "without the LOCATION, the command cannot tell whether the backup has later writes"
+	if r.Archive != nil {
+		end, err := r.checkSourceStopped(ctx, clock)
+		if err != nil {
 			return err
 		}
-		r.hasStoredPut = false
-		if err := r.replayToEnd(ctx); errors.Is(err, errPromoting) {
-			return err
-		} else if err != nil {
-			return fmt.Errorf("%w\nThe standby has %v. To promote that state, omit the LOCATION", err, r.position)
+		endDescription = end.DescribeEnd()
+	} else if err := clock.WaitForFloor(ctx); err != nil {
+		return err
+	}
+	if err := r.advanceRecord(ctx, cluster.Standby{IsPromoting: true}); err != nil {
+		return err
+	} else if err := r.storeThroughLimit(ctx, clock); err != nil {
+		return err
+	}
+	revision := r.record.Limit.Ceiling
+	if r.record.RevertRevision != 0 {
+		if revision, err = r.revertChanges(ctx); err != nil {
+			return fmt.Errorf("undo the changes after revision %d: %w\nThe standby stays closed. Repeat the command", r.record.Stored.Revision, err)
 		}
 	}
-	if r.hasStoredPut {
-		return fmt.Errorf("the backup still receives writes, now at %v; stop the source's API servers, and repeat the command", r.position)
+	if err := r.ingest.FinishWithoutHistory(ctx, max(clock.GetRevision(), revision)); err != nil {
+		return err
+	}
+	r.Reporter.ReportMessage("%s", endDescription)
+	return nil
+}
+
+// checkSourceStopped stores the archive's changes. It fails if the source still changes. It includes the wait for the floor.
+func (r *replayer) checkSourceStopped(ctx context.Context, clock restore.FloorClock) (end archive.ReplayResult, err error) {
+	// Only the last replay lists the log, which may take long.
+	var previous archive.ReplayResult
+	for _, delay := range []time.Duration{settleDelay, quietPeriod} {
+		if previous, err = r.replayUntilAbsent(ctx); err != nil {
+			return end, r.explainReplayFailure(ctx, err)
+		} else if err := backoff.Sleep(ctx, delay); err != nil {
+			return end, err
+		}
+	}
+	if err := clock.WaitForFloor(ctx); err != nil {
+		return end, err
+	} else if end, err = r.replayToEnd(ctx); err != nil {
+		return end, r.explainReplayFailure(ctx, err)
+	}
+	// A running backup that is inside a range delete has saved changes which only its next segments make restorable.
+	if end.LastChangeRevision > previous.LastMark.Revision || (end.HasPendingChanges() && end.LastMark.Time.After(previous.LastMark.Time)) {
+		return end, fmt.Errorf("the backup still receives writes or deletes, now at revision %d; stop the source's API servers and then its backup command, and repeat the command",
+			end.LastMark.Revision)
+	}
+	return end, nil
+}
+
+func (r *replayer) explainReplayFailure(ctx context.Context, err error) error {
+	if errors.Is(err, errPromoting) {
+		return loadRequiredError{fmt.Errorf("an unfinished promotion has fixed the standby at revision %d, but the backup has later changes", r.record.GetFinalPosition().Revision)}
+	}
+	hasLaterBase, listErr := r.canLoadLaterBase(ctx, err)
+	if hasLaterBase {
+		return loadRequiredError{err}
+	}
+	return fmt.Errorf("%w\nThe standby has %v. To promote that state, omit the LOCATION", errors.Join(err, listErr), r.position)
+}
+
+// storeThroughLimit follows the start of the promotion. Without an archive, it starts a revert unless a follower does the work.
+func (r *replayer) storeThroughLimit(ctx context.Context, clock restore.FloorClock) (err error) {
+	if r.Archive != nil {
+		if _, err = r.replaySegments(ctx, r.record.Limit.Sequence); err == nil && r.record.Stored.Revision < r.record.Limit.Revision {
+			err = errPromoting // Another command has started a revert.
+		}
+		if err != nil {
+			return r.explainReplayFailure(ctx, err)
+		}
+		return nil
+	}
+	for startTime := time.Now(); err == nil && r.record.Stored.Revision < r.record.GetFinalPosition().Revision; {
+		var proposal cluster.Standby
+		if err = backoff.Sleep(ctx, pollInterval); time.Since(startTime) >= followerTimeout {
+			proposal.RevertRevision = max(clock.GetRevision(), r.record.Limit.Ceiling)
+		}
+		if err == nil {
+			err = r.advanceRecord(ctx, proposal)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe standby has a part of the changes through revision %d, and stays closed. Repeat the command", err, r.record.Limit.Revision)
 	}
 	return nil
 }
 
-// storeThroughLimit follows the start of the promotion.
-func (r *replayer) storeThroughLimit(ctx context.Context) (err error) {
-	for deadline := time.Now().Add(followerTimeout); err == nil && r.record.Stored.Revision < r.record.Limit.Revision; {
-		if time.Now().After(deadline) {
-			return errors.New("no command stores the last changes")
-		} else if r.Archive != nil {
-			err = r.replaySegments(ctx, r.record.Limit.Sequence)
-		} else if err = backoff.Sleep(ctx, pollInterval); err == nil {
-			err = r.advanceRecord(ctx, r.position.ArchivePosition, true)
+// confirmPromotion completes a promotion that has opened the cluster. It fails if the archive has later changes.
+func (r *replayer) confirmPromotion(ctx context.Context) error {
+	r.position.ArchivePosition = r.record.GetFinalPosition()
+	if r.Archive != nil {
+		end, err := r.Archive.ReplayToEnd(ctx, r.position, nil)
+		if err == nil && end.LastChangeRevision > r.position.Revision && end.Revision > r.position.Revision {
+			err = fmt.Errorf("the backup has later changes, through revision %d", end.LastChangeRevision)
 		}
+		if err != nil {
+			return fmt.Errorf("the cluster is no standby: it was promoted at %v, and serves clients. Nothing was changed, although %w", r.position, err)
+		}
+		r.Reporter.ReportMessage("%s", end.DescribeEnd())
 	}
-	return err
+	r.Reporter.ReportMessage("an earlier command has opened the cluster")
+	return r.ingest.FinishWithoutHistory(ctx, r.position.Revision)
 }

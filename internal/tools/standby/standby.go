@@ -5,15 +5,21 @@
 //	loading    the ingest has no record yet. A command that starts now loads the cluster again.
 //	following  any command may continue from the record's Stored position. It raises Limit, stores, and raises Stored.
 //	promoting  Limit is final. A command stores the remainder, and finishes the ingest.
+//	reverting  no command could store the remainder, so Stored is final too. A command undoes the changes above it, and
+//	           finishes the ingest.
 //
 // Every command stores the same versions of a key in the same order, and a shard skips one that is not newer. So a
 // repeated, concurrent or paused command changes nothing through Stored, and none stores a version above the final Limit.
-// The promoted cluster therefore has exactly the state at that revision.
+// History is discarded only through the catalog's Stored, so the state at that revision is always readable.
+// The promoted cluster therefore has exactly the state at Limit, or after a revert that at Stored.
+//
+// Only a new ingest lifts a final Limit, because it also fences a paused command that is about to finish the former one.
 package standby
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"slices"
@@ -23,14 +29,23 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
-const pollInterval = 250 * time.Millisecond
+const (
+	pollInterval = 250 * time.Millisecond
+	// A command discards the history after discardInterval, or once it has stored discardBytes.
+	discardInterval, discardBytes = 30 * time.Second, 32 << 20
+)
 
-// errPromoting stops a command at the final Limit.
-var errPromoting = errors.New("a promotion has begun")
+var (
+	// errPromoting stops a command at a change above the final position.
+	errPromoting = errors.New("a promotion has begun")
+	// errUnverified marks a change that only the operator can accept.
+	errUnverified = errors.New("a later change is refused")
+)
 
 // Options configure Follow and Promote.
 type Options struct {
@@ -43,29 +58,61 @@ type Options struct {
 	Reporter    paging.Reporter
 }
 
+// loadCluster replaces the cluster's data by the end of the archive, which must have archiveID unless that is zero.
+// It returns the ID of an ingest that it has begun also with an error.
+func (o Options) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) (ingestID uint64, err error) {
+	if err := restore.CheckEmpty(ctx, c); err != nil {
+		return 0, err
+	}
+	file, end, err := archive.Assembler{Archive: *o.Archive, Reporter: o.Reporter}.AssembleFile(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if archiveID != 0 && end.ArchiveID != archiveID {
+		return 0, fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, end.ArchiveID)
+	}
+	loaded, err := restore.LoadFile(ctx, c, file, o.MinRevision, o.Reporter)
+	if err == nil {
+		position := end.ArchivePosition
+		_, err = loaded.AdvanceStandby(ctx, cluster.Standby{IngestID: loaded.ID, ArchiveID: end.ArchiveID, Stored: position, Limit: position})
+	}
+	if err == nil {
+		o.Reporter.ReportMessage("loaded and verified %d objects at %v", loaded.ObjectCount, end.Point)
+	}
+	return loaded.ID, err
+}
+
 // replayer stores the changes of an archive. It serves one goroutine.
 type replayer struct {
 	Options
 	ingest restore.Ingest
+	sizes  clusterclient.SizeCheck
 	// record is the catalog's as of the last call.
 	record cluster.Standby
 	// position is how far this command knows the changes to be stored.
 	position archive.Point
-	// hasStoredPut is set by each change that a TTL's expiry cannot explain.
-	hasStoredPut bool
+	// indexes are the cluster's, unless another command has changed them.
+	indexes cluster.IndexSettings
+	// storedByteCount covers the changes since discardTime.
+	discardTime     time.Time
+	storedByteCount int
 }
 
 func newReplayer(options Options, c *clusterclient.Cluster, record cluster.Standby) *replayer {
 	return &replayer{
-		Options: options, ingest: restore.Ingest{Cluster: c, ID: record.IngestID}, record: record,
-		position: archive.Point{ArchiveID: record.ArchiveID, ArchivePosition: record.Stored},
+		Options: options, ingest: restore.Ingest{Cluster: c, ID: record.IngestID}, sizes: clusterclient.SizeCheck{Cluster: c}, record: record,
+		position: archive.Point{ArchiveID: record.ArchiveID, ArchivePosition: record.Stored}, indexes: c.State.Indexes,
 	}
 }
 
-func (r *replayer) advanceRecord(ctx context.Context, limit cluster.ArchivePosition, isPromoting bool) error {
-	record, err := r.ingest.AdvanceStandby(ctx, cluster.Standby{
-		IngestID: r.ingest.ID, ArchiveID: r.position.ArchiveID, Stored: r.position.ArchivePosition, Limit: limit, IsPromoting: isPromoting,
-	})
+// advanceRecord merges position and proposal into the catalog's record.
+func (r *replayer) advanceRecord(ctx context.Context, proposal cluster.Standby) error {
+	proposal.IngestID, proposal.ArchiveID, proposal.Stored = r.ingest.ID, r.position.ArchiveID, r.position.ArchivePosition
+	if proposal.Limit.Sequence < proposal.Stored.Sequence {
+		proposal.Limit = proposal.Stored
+	}
+	record, err := r.ingest.AdvanceStandby(ctx, proposal)
 	if err == nil {
 		r.record = record
 	}
@@ -73,42 +120,88 @@ func (r *replayer) advanceRecord(ctx context.Context, limit cluster.ArchivePosit
 }
 
 // replayToEnd stores all segments. It fails if one before the last is missing, or if the location is not that of the standby's archive.
-func (r *replayer) replayToEnd(ctx context.Context) error {
-	lastSequence, err := r.Archive.FindLastSequence(ctx, r.position.Sequence)
-	if err != nil {
-		return err
-	} else if lastSequence == r.position.Sequence {
-		return r.Archive.CheckPoint(ctx, r.position)
+func (r *replayer) replayToEnd(ctx context.Context) (archive.ReplayResult, error) {
+	end, err := r.Archive.ReplayToEnd(ctx, r.position, func(batch archive.Batch) error { return r.storeBatch(ctx, batch) })
+	if err == nil {
+		r.updateIndexes(ctx, end.Indexes)
 	}
-	return r.replaySegments(ctx, lastSequence)
+	return end, err
 }
 
 // replayUntilAbsent needs no listing, but takes the first missing segment for the end.
-func (r *replayer) replayUntilAbsent(ctx context.Context) error {
-	if err := r.replaySegments(ctx, math.MaxUint64); !errors.Is(err, fs.ErrNotExist) {
+func (r *replayer) replayUntilAbsent(ctx context.Context) (archive.ReplayResult, error) {
+	end, err := r.replaySegments(ctx, math.MaxUint64)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return end, err
+}
+
+func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) (archive.ReplayResult, error) {
+	return r.Archive.Replay(ctx, r.position, archive.Target{}, lastSequence, func(batch archive.Batch) error { return r.storeBatch(ctx, batch) })
+}
+
+func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
+	destination := batch.Destination.ArchivePosition
+	if destination.Sequence <= r.record.Stored.Sequence { // Another command is ahead.
+		r.position = batch.Destination
+		return nil
+	}
+	if err := r.checkSizes(ctx, batch.Changes); err != nil {
 		return err
+	} else if err := r.discardHistoryIfDue(ctx); err != nil {
+		return err
+	}
+	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence {
+		if err := r.advanceRecord(ctx, cluster.Standby{Limit: destination}); err != nil {
+			return err
+		}
+	}
+	if destination.Sequence > r.record.GetFinalPosition().Sequence {
+		if len(batch.Changes) > 0 {
+			return errPromoting
+		}
+		return nil
+	}
+	r.storedByteCount += archive.CountBytes(batch.Changes)
+	domain.ShiftDeadlines(batch.Changes, -time.Duration(time.Now().UnixNano()))
+	if err := r.ingest.StoreChanges(ctx, batch.Changes, paging.StoredValues); err != nil || !batch.IsComplete {
+		return err
+	}
+	r.updateIndexes(ctx, batch.Destination.Indexes)
+	r.position = batch.Destination
+	return r.advanceRecord(ctx, cluster.Standby{})
+}
+
+func (r *replayer) checkSizes(ctx context.Context, changes []domain.KeyValue) error {
+	if err := r.sizes.CheckPage(ctx, changes, paging.StoredValues); err != nil {
+		return err
+	} else if err := r.ingest.Cluster.Checklist.CheckVerified(r.Reporter); err != nil {
+		return fmt.Errorf("%w: %w", errUnverified, err)
 	}
 	return nil
 }
 
-func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) error {
-	_, err := r.Archive.Replay(ctx, r.position, archive.Target{}, lastSequence, func(batch archive.Batch) error {
-		destination := batch.Destination.ArchivePosition
-		if destination.Sequence > r.record.Limit.Sequence {
-			if err := r.advanceRecord(ctx, destination, false); err != nil {
-				return err
-			} else if destination.Sequence > r.record.Limit.Sequence {
-				return errPromoting
-			}
-		}
-		r.hasStoredPut = r.hasStoredPut || slices.ContainsFunc(batch.Changes, func(change domain.KeyValue) bool { return change.IsLive() })
-		domain.ShiftDeadlines(batch.Changes, -time.Duration(time.Now().UnixNano()))
-		if err := r.ingest.StoreChanges(ctx, batch.Changes, paging.StoredValues); err != nil || !batch.IsComplete {
-			return err
-		}
-		restore.UpdateIndexes(ctx, r.ingest.Cluster, r.position.Indexes, batch.Destination.Indexes, r.Reporter)
-		r.position = batch.Destination
-		return r.advanceRecord(ctx, destination, false)
-	})
-	return err
+func (r *replayer) updateIndexes(ctx context.Context, indexes cluster.IndexSettings) {
+	restore.UpdateIndexes(ctx, r.ingest.Cluster, r.indexes, indexes, r.Reporter)
+	r.indexes = indexes
+}
+
+// discardHistoryIfDue is due at its first call, which frees a disk that an earlier command has filled.
+func (r *replayer) discardHistoryIfDue(ctx context.Context) error {
+	if time.Since(r.discardTime) < discardInterval && r.storedByteCount < discardBytes {
+		return nil
+	}
+	r.discardTime, r.storedByteCount = time.Now(), 0
+	return r.ingest.DiscardHistory(ctx, r.record.Stored.Revision)
+}
+
+// canLoadLaterBase reports whether a base of the archive is past replayErr, the failure of a replay.
+// A key that does not match is no reason for a load, since the key file may get it.
+func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool, error) {
+	if (!archive.IsDamage(replayErr) && !errors.Is(replayErr, archive.ErrGap)) || errors.Is(replayErr, encryption.ErrKeyMismatch) {
+		return false, nil
+	}
+	bases, err := r.Archive.ListBases(ctx)
+	return slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence }), err
 }
