@@ -1,0 +1,16 @@
+# N641: a continuous backup continues its chain after the whole cluster was rolled back
+
+**Found by** a model tester, at d7491697. **State:** open.
+
+- **How it showed** (`backup-continues-across-cluster-rollback.py`):
+  1. Run a continuous backup and a standby. Stop the cluster, copy every data directory, and start it.
+  2. Write 2,000 keys, create `rolled-back` and delete `old`. Stop the cluster, and start all nodes on the copies.
+  3. Create `acknowledged-after-restart`, write 4,000 keys, and create `last`.
+
+  The cluster has `acknowledged-after-restart`, `last` and `old`. A restore and the promoted standby have `last` and `rolled-back`, a state that never existed.
+  Status shows a lag of 0 s and no problem, the backup logs nothing, and its exit status after SIGTERM is 0. With current copies, all three agree.
+- **Promise:** exit status 0 shows that every write is saved, and a restore gives a state of the cluster. The rollback itself is outside the model,
+  but it is the usual way to undo an upgrade, and the backup also loses writes from after it. The next base repairs the archive, but not the standby.
+- **Cause:** a chain continues on the cluster ID alone. Both histories reuse the same revisions. `collector.collectSegment` returns empty segments
+  while the cluster's revision is below the archive's, and `sampler.takeMarks` drops those marks, so even that evidence is ignored.
+  The cluster may also have overtaken the archive by the time that the backup reconnects, so a comparison of revisions is not a complete check.

@@ -1,0 +1,12 @@
+# N642: a standby cannot be promoted after a recovery of its catalog
+
+**Found by** a model tester, at d7491697. **State:** open.
+
+- **How it showed** (`catalog-recovery-discards-standby.py`): a standby has 100 keys, and the source and the location are lost. Two of the standby's three
+  coordinators lose their disks, and no replica is lost. The plan of `recover catalog` says `Shard 1 continues with all its writes`, and has no `LOST` line.
+  `restore --promote` then fails with `the cluster is no standby`, and `backup` is refused. Only `--abort` remains, which deletes the last copy.
+  With one coordinator's disk lost, the promotion succeeds. If the location still exists, `--follow` loads the cluster again.
+- **Promise:** a catalog recovery loses no object of a shard that has a majority left. A standby can be promoted without the bucket.
+- **Cause:** `planner.initializeState` and `keepUnfinishedIngest` keep `IsIngesting`, but not `State.Standby`, although the surviving coordinator has it.
+  That copy may be stale, so its `Limit` is not necessarily final.
+- **Related:** if a standby's shard loses its majority, `recover shard` prints a plan, and then refuses its confirmation with `repeat it on a new cluster`.
