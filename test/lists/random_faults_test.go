@@ -204,9 +204,12 @@ func checkRecord(t *testing.T, watches []*recordedWatch, listings []listing, ack
 
 // KSHARD_TEST_PREVIOUS_BINARY, if set, is a release from which the cluster is upgraded under the load.
 func TestHintsAndErasureStayExactUnderRandomFaults(t *testing.T) {
-	if !harness.IsFullSize() {
-		t.Skip("takes over 2 minutes; set KSHARD_TEST_FULL_SIZE")
+	faultCount, faultSeed := 5, uint64(1)
+	if harness.IsFullSize() {
+		faultCount, faultSeed = 18, rand.Uint64()
 	}
+	t.Logf("%d faults with seed %d", faultCount, faultSeed)
+	faultRandom := rand.New(rand.NewPCG(faultSeed, 0))
 	binary, release := filepath.Join(t.TempDir(), "kshard"), os.Getenv("KSHARD_TEST_PREVIOUS_BINARY")
 	if installBinary(t, harness.BuildKshard(t), binary); release != "" {
 		installBinary(t, release, binary)
@@ -316,9 +319,9 @@ func TestHintsAndErasureStayExactUnderRandomFaults(t *testing.T) {
 		attribute := [][]string{{"--label", "a"}, {"--label", "b"}, {"--field", "spec.nodeName"}}[rand.IntN(3)]
 		return slices.Concat([]string{"index", []string{"add", "add", "add", "remove"}[rand.IntN(4)], "pods"}, attribute)
 	})
-	for deadline := time.Now().Add(60 * time.Second); time.Now().Before(deadline); time.Sleep(2 * time.Second) {
-		delay, node := time.Duration(rand.IntN(3000))*time.Millisecond, nodes[rand.IntN(len(nodes))].ID
-		if rand.IntN(3) > 0 {
+	for range faultCount {
+		delay, node := time.Duration(faultRandom.IntN(3000))*time.Millisecond, nodes[faultRandom.IntN(len(nodes))].ID
+		if faultRandom.IntN(3) > 0 {
 			c.KillNode(t, node)
 			time.Sleep(delay)
 			c.StartNode(t, node)
@@ -327,6 +330,7 @@ func TestHintsAndErasureStayExactUnderRandomFaults(t *testing.T) {
 			time.Sleep(delay)
 			c.ResumeNode(t, node)
 		}
+		time.Sleep(2 * time.Second)
 	}
 	secretIndex.Store(1)
 	time.Sleep(3 * time.Second)
@@ -352,9 +356,9 @@ func TestHintsAndErasureStayExactUnderRandomFaults(t *testing.T) {
 		_, err := c.RunSubcommand(harness.NewContext(t), "erase")
 		erased <- err
 	})
-	time.Sleep(time.Duration(rand.IntN(1500)) * time.Millisecond)
+	time.Sleep(time.Duration(faultRandom.IntN(1500)) * time.Millisecond)
 	c.RequireSubcommand(t, "index", "remove", "pods", "--label", "secret")
-	c.RestartNode(t, nodes[3+rand.IntN(3)].ID)
+	c.RestartNode(t, nodes[3+faultRandom.IntN(3)].ID)
 	require.NoError(t, <-erased)
 	require.Empty(t, findFilesWithValue(c.Directory, secrets[0]))
 	cancel()
