@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -55,10 +56,12 @@ func injectLatentDamage(s *simulation, task *eventloop.Task, shouldLoseDisk bool
 }
 
 // waitUntilOthersHaveApplied must return true before a second fault, which could otherwise destroy the last copy of a committed
-// entry. It returns false if the disk check of another node is still running after recoveryTimeout, since that may need the stopped machine.
+// entry. It returns false if the disk check of another node is still running after recoveryTimeout, and stopped may be one of its witnesses.
 func waitUntilOthersHaveApplied(s *simulation, task *eventloop.Task, stopped *machine, shard domain.ShardID, index uint64) bool {
 	hasApplied := func() bool { return haveOthersApplied(s, stopped, shard, index) }
-	if !s.pollUntil(task, recoveryTimeout, hasApplied) && slices.ContainsFunc(s.machines, (*machine).isCheckingDisk) {
+	mayBeWitness := slices.Contains(s.listMachines(cluster.RoleCoordinator), stopped) || s.getState().GetFormatVersion() < codec.Version6
+	if mayBeWitness && !s.pollUntil(task, recoveryTimeout, hasApplied) && slices.ContainsFunc(s.machines, (*machine).isCheckingDisk) {
+		s.result.Counts["second faults omitted during a disk check"]++
 		return false
 	}
 	s.waitUntil(task, "the other replicas to catch up", hasApplied)

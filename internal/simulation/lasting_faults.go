@@ -57,9 +57,12 @@ func waitUntilBacklogsHaveDrained(s *simulation, task *eventloop.Task) bool {
 		s.pollUntil(task, healthTimeout, func() bool { return !slices.ContainsFunc(s.listMachines(cluster.RoleGateway), hasBacklog) })
 }
 
-// waitUntilReplicasHaveCaughtUp waits until each replica has applied all that its group has applied now. Over a slow link,
-// a snapshot in the simulation's small chunks outlasts recoveryTimeout. The result is false after healthTimeout.
+// waitUntilReplicasHaveCaughtUp waits until each replica has applied all that its group has applied now, unless the chunks have the size of
+// production. Over a slow link, a snapshot in smaller chunks outlasts recoveryTimeout. The result is false after healthTimeout.
 func waitUntilReplicasHaveCaughtUp(s *simulation, task *eventloop.Task) bool {
+	if s.chunkBytes == 0 {
+		return true
+	}
 	appliedIndexes := map[domain.ShardID]uint64{}
 	for _, shard := range s.getState().Shards {
 		for _, m := range s.listReplicaMachines(&shard) {

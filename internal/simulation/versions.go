@@ -13,11 +13,13 @@ const activationDelay = 2 * time.Second
 
 func (s *simulation) startsInEarlierVersion() bool { return s.options.Seed%4 == 2 }
 
-// limitVersion makes a quarter of the seeds found their cluster in the previous version, because one gateway
-// accepts no later one.
+// limitVersion makes a quarter of the seeds found their cluster in codec.MinActiveVersion, and an eighth in
+// codec.ReleasedVersion, because one gateway accepts no later one.
 func (s *simulation) limitVersion() {
 	if s.startsInEarlierVersion() {
 		s.listMachines(cluster.RoleGateway)[0].maxVersion = codec.MinActiveVersion
+	} else if s.options.Seed%8 == 4 {
+		s.listMachines(cluster.RoleGateway)[0].maxVersion = codec.ReleasedVersion
 	}
 }
 
@@ -34,7 +36,7 @@ func (s *simulation) liftVersionLimit(task *eventloop.Task) *machine {
 // startUpgrade lifts that limit in half of those seeds. The newest version then becomes active during the
 // faults, after activationDelay or by the operator's command.
 func (s *simulation) startUpgrade(task *eventloop.Task) {
-	if s.options.Seed%8 != 6 {
+	if s.options.Seed%8 != 6 && s.options.Seed%16 != 12 {
 		return
 	}
 	upgraded := s.liftVersionLimit(task)
