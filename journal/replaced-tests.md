@@ -193,3 +193,16 @@ A model reviewer read the changes up to a320471, and restored two checks.
 | `TestPermanentlySlowCorrectionsFailTheImportUnlessAccepted`, `TestOwnersAreCheckedAfterRecoveryOfTwoShards` | They expect a failure in place of a warning. |
 | `TestUndoDetectsEveryControllerManager` | It passes `--accept-unverified`, because all its values are encrypted. |
 | The tests of the undo and the import in format 4 | Deleted with that format. `TestLateCopyOfACreationIsRefusedAfterADeletion` keeps the case of format 5. |
+
+## Tests that were loosened or lost before v0.6.0
+
+| Test | Now |
+|---|---|
+| Lasting link faults with a slow core waited for lagging replicas | Restored in the third of the seeds whose snapshot chunks have the size of production. 300 seeds with that fault pass. With chunks of 320 or 1,200 bytes, the wait stays. |
+| `waitUntilOthersHaveApplied` omitted the second fault during any long disk check | Only if the stopped node can be a witness: a coordinator, or any node in format 5. Omissions are counted. |
+| `TestRebuildCopiesAStaleLearnerAtMostOnce` was deleted with format 3 | Restored, in the oldest and the newest format. |
+| `TestValueThatIsAlteredInAnAppendIsRepairedWithoutARead` was deleted with format 4 | A follower now drops such an append, which `TestFollowersAcknowledgeNoAlteredEntry` checks. |
+| `TestRestoreAfterARoundTripThroughEtcdRaisesTheRevisions` was expected to fail | `TestEachReplacementContinuesAboveTheLast` has the same steps, and requires higher revisions. |
+| `TestHealthyShardServesAfterANeededCoordinatorRestarts` became an expected failure | Stays. It is the price of [closing a lost write](coordinator-witnesses.md), and a known issue. |
+| Reads at a named revision may see a part of a range delete | Stays. The API page states it, and current reads still see all or none. |
+| The default backlog under a slow core; the import's quiet period; `ReportRace` | Stay. None of them hid a failure that the product promises to avoid. |
