@@ -46,6 +46,8 @@ type model struct {
 	value                   []byte
 	// readDelay is added to each history read.
 	readDelay time.Duration
+	// All history reads share one core, which takes eventReadTime for each returned event and is busy until busyEndTime.
+	eventReadTime, busyEndTime time.Duration
 	// A sequencer read sets reportedCompactRevision to sequencerCompactRevision.
 	sequencerCompactRevision, reportedCompactRevision domain.Revision
 
@@ -270,6 +272,10 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 		reply.Events = slices.DeleteFunc(reply.Events, func(event domain.Event) bool { return event.Current.ModRevision > reply.Through })
 	}
 	m.readEventCount += len(reply.Events)
+	if m.eventReadTime > 0 {
+		m.busyEndTime = max(m.busyEndTime, m.GetTime()) + time.Duration(len(reply.Events))*m.eventReadTime
+		task.Sleep(m.busyEndTime - m.GetTime())
+	}
 	return reply, route.Span
 }
 
