@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -50,8 +49,7 @@ func openTarget(command *cobra.Command, location string, key *encryption.Key) (t
 		if target.Store, err = objectstore.Open(location); err != nil {
 			return target, err
 		}
-		// A restore would prefer the single backup. Credentials that cannot list may still write one.
-		if bases, _ := (archive.Archive{Store: target.Store}).ListBases(command.Context()); len(bases) > 0 {
+		if hasContinuousBackup(command, target.Store) {
 			return target, fmt.Errorf("%q has a continuous backup; pass --continuous, or another location", target.Store)
 		}
 	} else if target.Stream = command.OutOrStdout(); term.IsTerminal(int(os.Stdout.Fd())) {
@@ -77,9 +75,15 @@ func openBackup(command *cobra.Command, location string, key *encryption.Key, ta
 		if openErr != nil {
 			return nil, openErr
 		}
-		if file, err = backup.OpenObject(command.Context(), opened.Store, key); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
+		file, err = backup.OpenObject(command.Context(), opened.Store, key)
+		// Credentials may lack the permission for the key, or for a listing of the prefix.
+		switch isContinuous := hasContinuousBackup(command, opened.Store); {
+		case archive.MayBePrefix(err) && (isContinuous || !errors.Is(err, fs.ErrPermission)):
 			file, _, err = archive.Assembler{Archive: opened, Target: target, Reporter: newTransferReporter(command)}.AssembleFile(command.Context())
 			return file, err
+		case err == nil && isContinuous:
+			file.Close()
+			return nil, fmt.Errorf("%q is both a single backup and the prefix of a continuous one; move the single backup to another key", opened.Store)
 		}
 	}
 	if err == nil && target.IsPast() {
@@ -87,4 +91,24 @@ func openBackup(command *cobra.Command, location string, key *encryption.Key, ta
 		return nil, fmt.Errorf("--time and --revision need a continuous backup, but LOCATION has the single backup of revision %d", file.Manifest.Revision)
 	}
 	return file, err
+}
+
+// hasContinuousBackup is false if store cannot be listed, since a single backup needs no such permission.
+func hasContinuousBackup(command *cobra.Command, store objectstore.Store) bool {
+	bases, _ := archive.Archive{Store: store}.ListBases(command.Context())
+	return len(bases) > 0
+}
+
+// verifyHistory reads the earlier states at location, if that has a continuous backup. It follows the verification of the last one.
+func verifyHistory(command *cobra.Command, location string, key *encryption.Key) error {
+	if location == standardStream {
+		return nil
+	}
+	opened, err := openArchive(location, key)
+	if err != nil || !hasContinuousBackup(command, opened.Store) {
+		return err
+	}
+	reporter := newTransferReporter(command)
+	reporter.ReportMessage("the last state is intact; checking the earlier states")
+	return opened.VerifyHistory(command.Context(), reporter)
 }

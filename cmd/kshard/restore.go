@@ -115,6 +115,9 @@ func (f *restoreFlags) runRestore(command *cobra.Command, location string) error
 	}
 	if f.isVerifyOnly {
 		result, err := file.VerifyObjects(ctx, reporter)
+		if err == nil && !f.target.IsPast() {
+			err = verifyHistory(command, location, f.key.key)
+		}
 		return reporter.printResult("verified", result, err)
 	}
 	if f.isToEtcd {

@@ -80,5 +80,10 @@ func TestBucketKeepsOnlyTheRetentionAndNamesDamage(t *testing.T) {
 	writer = source.startSubcommand(t, "backup", url, "--continuous")
 	waitForOutput(t, writer, "are missing; taking a new base")
 	waitForOutput(t, writer, "saved a base")
-	require.Contains(t, source.RequireSubcommand(t, "restore", url, "--verify-only"), "verified 1 objects")
+	revision := source.putValue(t, secretKey, "after the new base")
+	waitForArchive(t, archived, revision)
+	require.Contains(t, source.RequireSubcommand(t, "restore", url, "--verify-only", fmt.Sprint("--revision=", revision)), "verified 1 objects")
+	// The states before the new base are still within the retention.
+	source.requireFailure(t, "the last state is intact", "restore", url, "--verify-only")
+	source.requireFailure(t, name+" is missing", "restore", url, "--verify-only")
 }

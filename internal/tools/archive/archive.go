@@ -8,6 +8,8 @@
 // revision, except for the first one of a chain, which follows a gap. A base counts only if a segment confirms its
 // cluster and revision. A base and the following segments of its chain therefore give the state at any revision.
 //
+// Pruning frees the names below a base, but never deletes the last base. That base therefore fences a stalled writer.
+//
 // An Archive is safe for concurrent use.
 package archive
 
@@ -47,12 +49,18 @@ func formatSequence(sequence uint64) string { return fmt.Sprintf("%016d", sequen
 
 func getSegmentName(sequence uint64) string { return logDirectory + "/" + formatSequence(sequence) }
 
+// MayBePrefix reports whether err, from a read of the location itself, leaves room for an archive there.
+// Credentials for PREFIX/* may not read the key PREFIX.
+func MayBePrefix(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) || errors.Is(err, fs.ErrPermission)
+}
+
 // CheckLocation fails if the location itself is an object, which a restore would take for a single backup.
 func (a Archive) CheckLocation(ctx context.Context) error {
 	switch _, err := a.readObject(ctx, "", 1); {
 	case err == nil:
 		return fmt.Errorf("%q is a file or an object, but a continuous backup needs a directory or a prefix", a.Store)
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR):
+	case MayBePrefix(err):
 		return nil
 	default:
 		return err
@@ -113,6 +121,7 @@ func (a Archive) FindLastSequence(ctx context.Context, known uint64) (uint64, er
 }
 
 // FindHead returns the highest sequence number, which is zero in an empty archive, and the last intact segment.
+// A later segment with another key is no damage, and fails the call.
 func (a Archive) FindHead(ctx context.Context) (lastSequence uint64, head *Segment, err error) {
 	const maxSkippedCount = 64
 	bases, err := a.ListBases(ctx)
@@ -129,7 +138,7 @@ func (a Archive) FindHead(ctx context.Context) (lastSequence uint64, head *Segme
 	}
 	damage := fmt.Errorf("%w: it has a base, but no log", backup.ErrDamaged)
 	for index, sequence := range slices.Backward(sequences[max(len(sequences)-maxSkippedCount, 0):]) {
-		if head, err = a.ReadSegment(ctx, sequence); !IsDamage(err) {
+		if head, err = a.ReadSegment(ctx, sequence); !IsDamage(err) || errors.Is(err, encryption.ErrKeyMismatch) {
 			return max(lastSequence, sequences[len(sequences)-1]), head, err
 		} else if index == min(len(sequences), maxSkippedCount)-1 {
 			damage = err
@@ -140,9 +149,10 @@ func (a Archive) FindHead(ctx context.Context) (lastSequence uint64, head *Segme
 
 // Upload is the encoded form of a segment. Its publication may be repeated.
 type Upload struct {
-	archive Archive
-	name    string
-	data    []byte
+	archive  Archive
+	sequence uint64
+	name     string
+	data     []byte
 }
 
 // PrepareUpload encodes segment, sets its Digest, and verifies that a restore would accept it.
@@ -151,11 +161,22 @@ func (a Archive) PrepareUpload(segment *Segment) (Upload, error) {
 	if err == nil {
 		err = segment.checkContent(segment.Sequence)
 	}
-	return Upload{archive: a, name: getSegmentName(segment.Sequence), data: data}, err
+	return Upload{archive: a, sequence: segment.Sequence, name: getSegmentName(segment.Sequence), data: data}, err
 }
 
-// Publish fails with ErrOtherWriter if the sequence number has another content.
+// Publish fails with ErrOtherWriter if the sequence number has another content, or had one that was pruned.
 func (u Upload) Publish(ctx context.Context) error {
+	if err := u.createSegment(ctx); err != nil {
+		return err
+	}
+	bases, err := u.archive.ListBases(ctx)
+	if err == nil && len(bases) > 0 && bases[len(bases)-1].Sequence >= u.sequence {
+		return fmt.Errorf("%w: it has created %s", ErrOtherWriter, bases[len(bases)-1])
+	}
+	return err
+}
+
+func (u Upload) createSegment(ctx context.Context) error {
 	err := u.archive.Store.CreateObject(ctx, u.name, u.data)
 	if !errors.Is(err, fs.ErrExist) {
 		return err

@@ -44,8 +44,8 @@ func TestEveryRevisionAndTimeRestoresTheModelsState(t *testing.T) {
 			if slices.ContainsFunc(m.marks, func(mark Mark) bool { return mark.Revision == revision }) {
 				markedRevision = revision
 			}
-			m.requireRevision(findVisibleRevision(revision, m.hidden), Target{Revision: revision})
-			m.requireRevision(findVisibleRevision(markedRevision, m.hidden), Target{Time: getModelTime(revision)})
+			m.requireRevision(FindVisibleRevision(revision, m.hidden), Target{Revision: revision})
+			m.requireRevision(FindVisibleRevision(markedRevision, m.hidden), Target{Time: getModelTime(revision)})
 		}
 		_, err := m.restoreState(Target{Revision: m.bases[0].Revision - 1})
 		require.ErrorContains(t, err, fmt.Sprintf("is revision %d", m.bases[0].Revision))
@@ -141,7 +141,7 @@ func TestPruneKeepsEveryStateOfTheRetention(t *testing.T) {
 	sequences, err := m.ListSegments(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, m.bases[1].Sequence, sequences[0])
-	m.requireRevision(findVisibleRevision(oldest, m.hidden), Target{Revision: oldest})
+	m.requireRevision(FindVisibleRevision(oldest, m.hidden), Target{Revision: oldest})
 
 	// A base that cannot be restored supersedes nothing.
 	damages["foreign"](t, filepath.Join(m.root, m.bases[3].String()), filepath.Join(foreign.root, foreign.bases[0].String()))
@@ -189,8 +189,7 @@ func FuzzSegment(f *testing.F) {
 		if err != nil {
 			require.True(t, IsDamage(err), "%v", err)
 		} else {
-			destination, _ := findDestination(Point{}, []*Segment{segment}, Target{Revision: segment.Through})
-			require.LessOrEqual(t, destination.Sequence, uint64(1))
+			require.LessOrEqual(t, (&ReplayResult{}).findDestination([]*Segment{segment}, Target{Revision: segment.Through}).Sequence, uint64(1))
 		}
 	})
 }

@@ -15,13 +15,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
+// defaultMaxTimeError is how much older than Target.Time the last mark may be. A writer adds one every second.
+const defaultMaxTimeError = 3 * time.Second
+
+var errPruned = errors.New("the backup has pruned the base that was being read")
+
 // Assembler computes the state at one revision.
 type Assembler struct {
 	Archive
 	Target   Target
 	Reporter paging.Reporter
-	// runBytes replaces defaultRunBytes in tests.
-	runBytes int
+	// These fields replace their defaults in tests.
+	runBytes     int
+	maxTimeError time.Duration
 }
 
 // logError ends an assembly whose base is intact. It has no Unwrap, so IsDamage is false.
@@ -29,12 +35,23 @@ type logError struct{ error }
 
 // AssembleFile returns a temporary backup file with the state that Target selects. If a base is damaged, it uses an earlier one.
 func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, ReplayResult, error) {
-	bases, err := a.ListBases(ctx)
-	if err != nil {
-		return nil, ReplayResult{}, err
-	} else if len(bases) == 0 {
-		return nil, ReplayResult{}, fmt.Errorf("%q has no backup and no complete base of a continuous backup, so no revision can be restored: %w", a.Store, fs.ErrNotExist)
+	const maxAttemptCount = 5
+	for range maxAttemptCount {
+		bases, err := a.ListBases(ctx)
+		if err != nil {
+			return nil, ReplayResult{}, err
+		} else if len(bases) == 0 {
+			return nil, ReplayResult{}, fmt.Errorf("%q has no backup and no complete base of a continuous backup, so no revision can be restored: %w", a.Store, fs.ErrNotExist)
+		}
+		if file, result, err := a.assembleFromBases(ctx, bases); !errors.Is(err, errPruned) {
+			return file, result, err
+		}
+		a.Reporter.ReportMessage("%v; starting again", errPruned)
 	}
+	return nil, ReplayResult{}, fmt.Errorf("%q: %w, %d times; raise its --retention above the duration of a restore", a.Store, errPruned, maxAttemptCount)
+}
+
+func (a Assembler) assembleFromBases(ctx context.Context, bases []Base) (_ *backup.File, _ ReplayResult, err error) {
 	var firstDamage error
 	for _, base := range slices.Backward(bases) {
 		if !a.Target.includesMark(base.Mark) {
@@ -47,6 +64,8 @@ func (a Assembler) AssembleFile(ctx context.Context) (*backup.File, ReplayResult
 		var result ReplayResult
 		if file, result, err = a.assembleFromBase(ctx, base); !IsDamage(err) {
 			return file, result, err
+		} else if a.isPruned(ctx, base) {
+			return nil, result, errPruned
 		}
 		firstDamage = cmp.Or(firstDamage, err)
 	}
@@ -80,6 +99,10 @@ func (a Assembler) assembleFromBase(ctx context.Context, base Base) (*backup.Fil
 		logErr = errors.New("the log ends before the requested state")
 	} else if logErr != nil && !IsDamage(logErr) && !errors.Is(logErr, ErrGap) {
 		return nil, result, logErr
+	}
+	if before, after := result.marks[0], result.marks[1]; logErr == nil && after.Revision > before.Revision && result.HasPendingChanges() &&
+		a.Target.Time.After(before.Time.Add(cmp.Or(a.maxTimeError, defaultMaxTimeError))) {
+		logErr = fmt.Errorf("the log does not date the changes between %s and %s, when its backup was interrupted", formatTime(before.Time), formatTime(after.Time))
 	}
 	point := result.Point
 	reader, err := a.openBase(ctx, base)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,41 +144,21 @@ func (a Archive) CheckBase(ctx context.Context, base Base) (Point, error) {
 		newDamageError("no segment confirms that this backup of cluster %x belongs here; to restore it by itself, pass its own URL", manifest.ClusterID))
 }
 
-// Prune deletes the objects that no restore to oldestTime or later needs, and the remains of interrupted uploads. No base may be in progress.
-func (a Archive) Prune(ctx context.Context, oldestTime time.Time) error {
-	bases, err := a.ListBases(ctx)
+// VerifyBase is CheckBase, but reads every object, as a restore does. byteCount is the sum of GetByteCount.
+func (a Archive) VerifyBase(ctx context.Context, base Base) (point Point, objectCount, byteCount int64, err error) {
+	if point, err = a.CheckBase(ctx, base); err != nil {
+		return point, 0, 0, err
+	}
+	reader, err := a.openBase(ctx, base)
 	if err != nil {
-		return err
+		return point, 0, 0, err
 	}
-	for index, base := range slices.Backward(bases) {
-		if base.Time.After(oldestTime) {
-			continue
+	defer reader.close()
+	for page, err := range reader.readPages {
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return point, 0, 0, err
 		}
-		if _, err = a.CheckBase(ctx, base); err == nil {
-			err = a.deleteEarlierObjects(ctx, bases[:index], base.Sequence)
-		}
-		if !IsDamage(err) {
-			break
-		}
-		err = nil
+		objectCount, byteCount = objectCount+int64(len(page)), byteCount+int64(CountBytes(page))
 	}
-	return errors.Join(err, a.Store.DeletePartialObjects(ctx, baseDirectory), a.Store.DeletePartialObjects(ctx, logDirectory))
-}
-
-// deleteEarlierObjects deletes bases first, so that an interruption leaves none without its segments.
-func (a Archive) deleteEarlierObjects(ctx context.Context, bases []Base, firstKeptSequence uint64) error {
-	var baseNames, segmentNames []string
-	for _, base := range bases {
-		baseNames = append(baseNames, base.getName())
-	}
-	if err := a.Store.DeleteObjects(ctx, baseDirectory, baseNames); err != nil {
-		return err
-	}
-	sequences, err := a.ListSegments(ctx, 0)
-	for _, sequence := range sequences {
-		if sequence < firstKeptSequence {
-			segmentNames = append(segmentNames, formatSequence(sequence))
-		}
-	}
-	return errors.Join(err, a.Store.DeleteObjects(ctx, logDirectory, segmentNames))
+	return point, objectCount, byteCount, nil
 }

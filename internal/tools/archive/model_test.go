@@ -102,7 +102,7 @@ func (m *model) addSegment(isComplete bool) {
 			m.marks = append(m.marks, Mark{revision, getModelTime(revision)})
 			segment.Marks = append(segment.Marks, m.marks[len(m.marks)-1])
 		}
-		if !isComplete && revision < through && m.random.IntN(20) == 0 && findVisibleRevision(revision, m.hidden) == revision {
+		if !isComplete && revision < through && m.random.IntN(20) == 0 && FindVisibleRevision(revision, m.hidden) == revision {
 			m.hidden = append(m.hidden, Interval{revision, revision + domain.Revision(m.random.IntN(20))})
 		}
 	}
@@ -143,7 +143,7 @@ func (m *model) getState(mark Mark) []domain.KeyValue {
 
 // restoreState compares the assembled file with the model at the file's revision.
 func (m *model) restoreState(target Target) (domain.Revision, error) {
-	file, point, err := Assembler{Archive: m.Archive, Target: target, Reporter: clustertest.SilentReporter{}, runBytes: 1000}.AssembleFile(m.t.Context())
+	file, point, err := Assembler{Archive: m.Archive, Target: target, Reporter: clustertest.SilentReporter{}, runBytes: 1000, maxTimeError: time.Hour}.AssembleFile(m.t.Context())
 	if err != nil {
 		return 0, err
 	}

@@ -122,6 +122,8 @@ type ReplayResult struct {
 	IsStopped bool
 	// isInsideDeletion reports that Point precedes the target because of a range deletion.
 	isInsideDeletion bool
+	// marks are the last one at or before the target and the next one, if there are both.
+	marks [2]Mark
 }
 
 // HasPendingChanges reports whether the log has changes beyond Point. At the end of the log, they wait for a range deletion.
@@ -187,7 +189,7 @@ func (a Archive) Replay(ctx context.Context, start Point, target Target, lastSeq
 		destination := segment.getEndPoint()
 		isAtTarget := target.isReachedAt(destination)
 		if isAtTarget {
-			destination, result.isInsideDeletion = findDestination(result.Point, pending, target)
+			destination = result.findDestination(pending, target)
 		} else if !segment.IsRestorable() || (!target.Time.IsZero() && segment.GetLastMark().Revision < segment.Through) {
 			continue // A later segment decides how much of this one applies.
 		}
@@ -204,24 +206,25 @@ func (a Archive) Replay(ctx context.Context, start Point, target Target, lastSeq
 	return result, nil
 }
 
-// findDestination returns the last restorable state for target, which is in pending or else start.
-func findDestination(start Point, pending []*Segment, target Target) (destination Point, isInsideDeletion bool) {
-	destination = pending[len(pending)-1].getEndPoint()
+// findDestination returns the last restorable state for target, which is in pending or else r.Point. It records why that precedes target.
+func (r *ReplayResult) findDestination(pending []*Segment, target Target) Point {
+	start, destination := r.Point, pending[len(pending)-1].getEndPoint()
 	marks, hidden := []Mark{{start.Revision, start.Time}}, []Interval(nil)
 	for _, segment := range pending {
 		marks, hidden = append(marks, segment.Marks[1:]...), append(hidden, segment.Hidden...)
 	}
 	if index := slices.IndexFunc(marks, func(mark Mark) bool { return !target.includesMark(mark) }); index > 0 {
-		marks = marks[:index]
+		r.marks, marks = [2]Mark(marks[index-1:]), marks[:index]
 	}
 	limit := max(target.Revision, marks[len(marks)-1].Revision)
-	destination.Revision, destination.Time, destination.digest = max(findVisibleRevision(limit, hidden), start.Revision), start.Time, nil
+	destination.Revision, destination.Time, destination.digest = max(FindVisibleRevision(limit, hidden), start.Revision), start.Time, nil
 	for _, mark := range marks {
 		if mark.Revision <= destination.Revision {
 			destination.Time = mark.Time
 		}
 	}
-	return destination, destination.Revision < limit
+	r.isInsideDeletion = destination.Revision < limit
+	return destination
 }
 
 func (a Archive) visitSegments(ctx context.Context, pending []*Segment, destination Point, visit func(Batch) error) error {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
@@ -97,4 +99,20 @@ func TestPrintedOldestTimeIsRestorable(t *testing.T) {
 	oldestTime, err := time.Parse(time.RFC3339, regexp.MustCompile(`\((\S+)\)$`).FindStringSubmatch(err.Error())[1])
 	require.NoError(t, err)
 	m.requireRevision(m.last.Through, Target{Time: oldestTime})
+}
+
+func TestTimeThatTheLogDoesNotDateIsRefused(t *testing.T) {
+	m := newModel(t, 1, nil)
+	before := m.last.GetLastMark()
+	after := Mark{before.Revision + 40, getModelTime(before.Revision + 40)}
+	m.publishSegment(&Segment{
+		Header: Header{StartSequence: 1, After: before.Revision, Through: after.Revision, Marks: []Mark{before, after}}, Changes: m.addChanges(before.Revision, after.Revision),
+	})
+	assembler := Assembler{Archive: m.Archive, Target: Target{Time: after.Time.Add(-time.Second)}, Reporter: clustertest.SilentReporter{}}
+	_, _, err := assembler.AssembleFile(t.Context())
+	require.ErrorContains(t, err, fmt.Sprintf("pass --revision %d", before.Revision))
+	assembler.Target.Time = before.Time.Add(time.Second)
+	file, _, err := assembler.AssembleFile(t.Context())
+	require.NoError(t, err)
+	file.Close()
 }

@@ -62,6 +62,9 @@ type Header struct {
 	Indexes cluster.IndexSettings `json:"indexes,omitzero"`
 	// IsStopped ends the log of a writer that has verified that every write from before its stop signal is restorable.
 	IsStopped bool `json:"is_stopped,omitempty" since:"7"`
+	// The archive must have a base from RetainedSince or earlier, or one that is older than Retention. Zero promises nothing.
+	RetainedSince time.Time     `json:"retained_since,omitzero" since:"7"`
+	Retention     time.Duration `json:"retention,omitempty" since:"7"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`
@@ -88,10 +91,10 @@ func (s *Segment) Code(c *codec.Codec) {
 func (h *Header) GetLastMark() Mark { return h.Marks[len(h.Marks)-1] }
 
 // IsRestorable reports whether the state at Through has all or nothing of each range deletion.
-func (h *Header) IsRestorable() bool { return findVisibleRevision(h.Through, h.Hidden) == h.Through }
+func (h *Header) IsRestorable() bool { return FindVisibleRevision(h.Through, h.Hidden) == h.Through }
 
-// findVisibleRevision returns the highest revision through limit that is in none of hidden.
-func findVisibleRevision(limit domain.Revision, hidden []Interval) domain.Revision {
+// FindVisibleRevision returns the highest revision through limit that is in none of hidden.
+func FindVisibleRevision(limit domain.Revision, hidden []Interval) domain.Revision {
 	for {
 		index := slices.IndexFunc(hidden, func(interval Interval) bool { return interval.After < limit && limit < interval.End })
 		if index < 0 {
@@ -176,7 +179,7 @@ func decodeSegment(data []byte, key *encryption.Key) (*Segment, error) {
 	if err == nil && key != nil {
 		data, err = io.ReadAll(input)
 	}
-	if errors.Is(err, encryption.ErrKeyMismatch) {
+	if errors.Is(err, encryption.ErrKeyMismatch) && (encryption.IsEncrypted(data) || bytes.HasPrefix(data, []byte(segmentSignature))) {
 		return nil, err
 	} else if err != nil {
 		return nil, newDamageError("%v", err)

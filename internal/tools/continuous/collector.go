@@ -64,6 +64,10 @@ func (c *collector) collectSegment(ctx context.Context, routing keyspace.Table, 
 	if count := archive.CountPrefix(c.changes, c.segmentBytes); count < len(c.changes) {
 		segment.Through = c.changes[count-1].ModRevision
 	}
+	// A restore of the last state needs a segment that ends outside all range deletions, however closely they follow each other.
+	if visible := archive.FindVisibleRevision(segment.Through, c.hidden); visible > c.taken {
+		segment.Through = visible
+	}
 	segment.Changes, c.changes = splitChanges(c.changes, segment.Through)
 	c.taken, segment.Hidden = segment.Through, slices.Clone(c.hidden)
 	c.hidden = slices.DeleteFunc(c.hidden, func(interval archive.Interval) bool { return interval.End <= c.taken+1 })

@@ -1,17 +1,17 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
+	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/export"
 )
 
@@ -28,12 +28,14 @@ const (
 
 // maintainer keeps the archive restorable and bounded.
 type maintainer struct {
-	Options
-	progress  *progress
-	checkTime time.Time
+	*session
+	// checkTime is that of the last check of the chain, which had checkedKey. hasCheckedForStop is set if it followed the stop.
+	checkTime         time.Time
+	checkedKey        *encryption.Key
+	hasCheckedForStop bool
 }
 
-// run returns only when ctx ends.
+// run returns nil once the changes through the stop revision are restorable.
 func (m *maintainer) run(ctx context.Context) error {
 	for delay, stallTimeout := retryDelay, minStallTimeout; ; {
 		select {
@@ -46,9 +48,13 @@ func (m *maintainer) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := m.maintainArchive(ctx); err == nil || errors.Is(err, admin.ErrRevisionRefused) {
+		stopRevision := m.sampler.getStopRevision()
+		switch err := m.maintainArchive(ctx, stopRevision > 0); {
+		case err == nil && stopRevision > 0 && m.verifier.point.Revision >= stopRevision:
+			return nil
+		case err == nil || errors.Is(err, admin.ErrRevisionRefused):
 			delay = retryDelay
-		} else if ctx.Err() == nil {
+		case ctx.Err() == nil:
 			m.ReportMessage("warning: %v; retrying in %v", err, delay)
 			m.pruneArchive(ctx)
 			_ = backoff.Sleep(ctx, delay) // The loop checks ctx.
@@ -57,42 +63,86 @@ func (m *maintainer) run(ctx context.Context) error {
 	}
 }
 
-func (m *maintainer) maintainArchive(ctx context.Context) error {
-	p := m.progress
-	var last archive.Header
-	var needsCheck, needsBase bool
-	p.update(func() {
-		last, needsCheck, p.isCheckRequested = p.last, p.isCheckRequested || time.Since(m.checkTime) >= checkInterval, false
-	})
+func (m *maintainer) maintainArchive(ctx context.Context, isStopping bool) error {
+	// A stop does not wait for work that its result does not need.
+	optionalContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.stopContext, cancel)()
+	needsCheck := m.progress.takeCheckRequest() || time.Since(m.checkTime) >= checkInterval || m.Archive.Key.GetCurrent() != m.checkedKey || isStopping != m.hasCheckedForStop
 	if needsCheck {
-		m.checkTime = time.Time{}
-		if err := m.checkChain(ctx, last); err != nil {
-			return fmt.Errorf("check the backup: %w", err)
+		if err := m.checkChain(ctx, isStopping); err != nil {
+			return err
 		}
-		m.checkTime = time.Now()
 	}
-	var addedByteCount int64
+	last, addedByteCount, needsBase := m.startBase(isStopping)
+	if needsBase {
+		baseContext := optionalContext
+		if m.verifier.base.Sequence == 0 {
+			baseContext = ctx
+		}
+		if err := m.takeBase(baseContext, last, addedByteCount); err != nil && baseContext.Err() == nil {
+			return fmt.Errorf("take a base at revision %d: %w", last.Through, err)
+		}
+	}
+	if err := m.verifier.verifySegments(ctx, m.progress); err != nil {
+		return fmt.Errorf("read the segments back: %w", err)
+	}
+	if isStopping || (!needsBase && !needsCheck) {
+		return nil
+	}
+	if m.pruneArchive(optionalContext); needsCheck {
+		if _, err := m.Archive.CheckHistory(optionalContext, last); err != nil && optionalContext.Err() == nil {
+			m.ReportMessage("warning: check the objects within --retention: %v", err)
+		}
+	}
+	return nil
+}
+
+func (m *maintainer) checkChain(ctx context.Context, isStopping bool) (err error) {
+	m.checkTime = time.Time{}
+	if m.checkedKey, err = m.Archive.Key.Reload(); err != nil {
+		m.ReportMessage("warning: --encryption-key: %v; using the keys that the file had before", err)
+	}
+	written, err := m.verifier.checkChain(ctx, m.progress)
+	if err != nil {
+		return fmt.Errorf("check the backup: %w", err)
+	} else if written {
+		export.RecordBackup(ctx, m.cluster, m.verifier.base.Time, m.ReportMessage)
+	}
+	m.checkTime, m.hasCheckedForStop = time.Now(), isStopping
+	return nil
+}
+
+// startBase reports whether a base at last is due and possible, and then holds its history.
+func (m *maintainer) startBase(isStopping bool) (last archive.Header, addedByteCount int64, needsBase bool) {
+	p, base := m.progress, m.verifier.base
 	p.update(func() {
 		last, addedByteCount = p.last, p.addedByteCount
-		isDue := p.base.Sequence == 0 || time.Since(p.base.Time) >= m.BaseInterval || addedByteCount >= max(changeRatio*p.baseByteCount, minChangeBytes)
+		isDue := base.Sequence < last.StartSequence ||
+			(!isStopping && (time.Since(base.Time) >= m.BaseInterval || addedByteCount >= max(changeRatio*p.baseByteCount, minChangeBytes)))
 		// A base needs the time of its revision, for its TTLs.
-		if needsBase = isDue && last.IsRestorable() && last.GetLastMark().Revision == last.Through; needsBase {
+		isPossible := last.IsRestorable() && last.GetLastMark().Revision == last.Through && last.Sequence > max(base.Sequence, m.verifier.rejectedSequence)
+		if needsBase = isDue && isPossible; needsBase {
 			p.runningRevision = last.Through
 		}
 	})
-	if needsBase {
-		byteCount, err := m.writeBase(ctx, last)
-		p.update(func() { p.runningRevision = 0 })
-		if err != nil {
-			return fmt.Errorf("take a base at revision %d: %w", last.Through, err)
-		}
-		p.update(func() { p.baseByteCount, p.addedByteCount = byteCount, p.addedByteCount-addedByteCount })
-		p.setBase(archive.Base{Sequence: last.Sequence, Mark: last.GetLastMark()})
+	return last, addedByteCount, needsBase
+}
+
+// takeBase asks the archive for the result, since an upload may succeed without a reply.
+func (m *maintainer) takeBase(ctx context.Context, last archive.Header, addedByteCount int64) error {
+	defer m.progress.update(func() { m.progress.runningRevision = 0 })
+	if _, err := m.verifier.getArchive().ReadSegment(ctx, last.Sequence); errors.Is(err, encryption.ErrKeyMismatch) {
+		return nil // The segment precedes a rotation. A later one gets the base.
 	}
-	if needsBase || needsCheck {
-		m.pruneArchive(ctx)
+	m.verifier.uploads[last.Sequence] = baseUpload{time.Now(), addedByteCount}
+	writeErr := m.writeBase(ctx, last)
+	err := m.checkChain(ctx, m.hasCheckedForStop)
+	if m.verifier.base.Sequence == last.Sequence {
+		return nil
 	}
-	return nil
+	m.progress.requestCheck() // The server may still complete the upload.
+	return cmp.Or(writeErr, err, errors.New("a restore could not use it"))
 }
 
 // pruneArchive also follows each kind of failed write, since the location may be full. Its own failure holds up nothing.
@@ -102,58 +152,14 @@ func (o *Options) pruneArchive(ctx context.Context) {
 	}
 }
 
-// checkChain finds the base from which the archive has all segments through last. It reads no more than their names.
-func (m *maintainer) checkChain(ctx context.Context, last archive.Header) error {
-	bases, err := m.Archive.ListBases(ctx)
-	if err != nil {
-		return err
-	}
-	bases = slices.DeleteFunc(bases, func(base archive.Base) bool {
-		return base.Sequence < last.StartSequence || base.Sequence > last.Sequence
-	})
-	if len(bases) == 0 {
-		m.progress.setBase(archive.Base{})
-		return nil
-	}
-	base := bases[len(bases)-1]
-	sequences, err := m.Archive.ListSegments(ctx, base.Sequence)
-	if err == nil {
-		_, err = m.Archive.CheckBase(ctx, base)
-	}
-	if err != nil && !archive.IsDamage(err) {
-		return err
-	}
-	if count, _ := slices.BinarySearch(sequences, last.Sequence+1); err == nil && uint64(count) != last.Sequence-base.Sequence {
-		err = fmt.Errorf("segments after revision %d are missing", base.Revision)
-	}
-	if err != nil {
-		m.ReportMessage("warning: %v; taking a new base", err)
-		base = archive.Base{}
-	}
-	m.progress.setBase(base)
-	return nil
-}
-
-func (m *maintainer) writeBase(ctx context.Context, last archive.Header) (byteCount int64, err error) {
+func (m *maintainer) writeBase(ctx context.Context, last archive.Header) error {
 	c, err := m.Connect(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer c.Close()
 	manifest := backup.Manifest{
 		ClusterID: last.ClusterID, KeyPrefix: c.State.KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time, Indexes: last.Indexes,
 	}
-	objectCount, startTime := 0, time.Now()
-	err = m.Archive.WriteBase(ctx, last.Sequence, manifest, func(yield func([]domain.KeyValue, error) bool) {
-		for page, err := range export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate) {
-			if objectCount, byteCount = objectCount+len(page), byteCount+int64(archive.CountBytes(page)); !yield(page, err) {
-				return
-			}
-		}
-	})
-	if err == nil {
-		m.ReportMessage("saved a base of %d objects at revision %d in %.1f s", objectCount, manifest.Revision, time.Since(startTime).Seconds())
-		export.RecordBackup(ctx, c, manifest.StartTime, m.ReportMessage)
-	}
-	return byteCount, err
+	return m.Archive.WriteBase(ctx, last.Sequence, manifest, export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate))
 }

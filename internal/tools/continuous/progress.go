@@ -1,11 +1,13 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
@@ -28,12 +30,19 @@ type progress struct {
 	runningRevision               domain.Revision
 	baseByteCount, addedByteCount int64
 	isCheckRequested              bool
+	// retainedSince is as in archive.Header.
+	retainedSince time.Time
 }
 
-func newProgress(last archive.Header) *progress {
+func newProgress(last archive.Header, retention time.Duration) *progress {
+	retainedSince := last.RetainedSince
+	// The last writer may have pruned until now.
+	if pruned := time.Now().Add(-last.Retention).UTC(); retention > last.Retention && !retainedSince.IsZero() && pruned.After(retainedSince) {
+		retainedSince = pruned
+	}
 	return &progress{
 		published: make(chan struct{}, 1), changed: make(chan struct{}, 1), last: last, restorable: archive.Mark{Time: time.Now()},
-		baseByteCount: last.BaseByteCount, addedByteCount: last.AddedByteCount, isCheckRequested: true,
+		baseByteCount: last.BaseByteCount, addedByteCount: last.AddedByteCount, isCheckRequested: true, retainedSince: retainedSince,
 	}
 }
 
@@ -60,12 +69,28 @@ func (p *progress) setPublished(header archive.Header) {
 	}
 }
 
-func (p *progress) addBytes(byteCount int64) (baseByteCount, addedByteCount int64) {
+func (p *progress) getLastSegment() (last archive.Header) {
+	p.update(func() { last = p.last })
+	return last
+}
+
+// completeHeader counts the bytes of segment, and sets the fields that the next writer continues.
+func (p *progress) completeHeader(segment *archive.Segment) {
+	byteCount := int64(archive.CountBytes(segment.Changes))
 	p.update(func() {
 		p.addedByteCount += byteCount
-		baseByteCount, addedByteCount = p.baseByteCount, p.addedByteCount
+		segment.BaseByteCount, segment.AddedByteCount, segment.RetainedSince = p.baseByteCount, p.addedByteCount, p.retainedSince
 	})
-	return baseByteCount, addedByteCount
+}
+
+// setRetainedSince keeps an earlier promise, so that a lost base stays evident.
+func (p *progress) setRetainedSince(oldestBaseTime time.Time) {
+	p.update(func() { p.retainedSince = cmp.Or(p.retainedSince, oldestBaseTime) })
+}
+
+func (p *progress) takeCheckRequest() (isRequested bool) {
+	p.update(func() { isRequested, p.isCheckRequested = p.isCheckRequested, false })
+	return isRequested
 }
 
 func (p *progress) requestCheck() { p.update(func() { p.isCheckRequested = true }) }
@@ -107,5 +132,30 @@ func (s *session) reportProgress(ctx context.Context) error {
 			s.ReportMessage("warning: the cluster neither holds history for this backup nor shows its lag: %v", err)
 		}
 		interval = time.After(cluster.BackupReportInterval)
+	}
+}
+
+// reportStop tells the operator what a stop waits for.
+func (s *session) reportStop(ctx context.Context) error {
+	select {
+	case <-s.stopContext.Done():
+	case <-ctx.Done():
+	}
+	for p, reported := s.progress, ""; ; {
+		if err := backoff.Sleep(ctx, segmentInterval); err != nil {
+			return err
+		}
+		awaited := "the last changes to be saved and read back"
+		p.update(func() {
+			if p.runningRevision > 0 {
+				awaited = "the base"
+			} else if !p.last.IsRestorable() {
+				awaited = "the end of a range delete"
+			}
+		})
+		if awaited != reported {
+			s.ReportMessage("stopping: waiting for %s; a second signal ends the command without the last writes", awaited)
+			reported = awaited
+		}
 	}
 }

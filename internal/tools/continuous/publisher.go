@@ -57,6 +57,23 @@ func (s *session) startChain(ctx context.Context) error {
 	return s.publishSegment(ctx, prepared)
 }
 
+// publishStop follows the maintainer's end. It records the clean stop, and replays the segments that the verifier has not read.
+func (s *session) publishStop(ctx context.Context) error {
+	last := s.last
+	prepared, err := s.prepareSegment(last, &archive.Segment{Header: archive.Header{
+		After: last.Through, Through: last.Through, Marks: []archive.Mark{last.GetLastMark()}, Hidden: last.Hidden, IsStopped: true,
+	}})
+	if err == nil {
+		err = s.publishSegment(ctx, prepared)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := s.Archive.Replay(ctx, s.verifier.point, archive.Target{}, s.last.Sequence, nil)
+	s.verifier.point = result.Point
+	return err
+}
+
 // followChanges reads, encodes and uploads three successive segments at once, so that it catches up at the speed of the
 // slowest of those steps. A step that fails ends the earlier ones, and lets the later ones finish.
 func (s *session) followChanges(ctx context.Context) (err error) {
@@ -121,8 +138,8 @@ func (s *session) prepareSegment(previous link, segment *archive.Segment) (prepa
 	state := s.sampler.getState()
 	segment.ArchiveID, segment.ClusterID, segment.Ceiling = previous.ArchiveID, state.ClusterID, max(state.Sequencer.Ceiling, segment.Through)
 	segment.Sequence, segment.StartSequence, segment.PreviousDigest, segment.WriteTime = previous.Sequence+1, previous.StartSequence, previous.digest, time.Now().UTC()
-	segment.Indexes = state.Indexes
-	segment.BaseByteCount, segment.AddedByteCount = s.progress.addBytes(int64(archive.CountBytes(segment.Changes)))
+	segment.Indexes, segment.Retention = state.Indexes, s.Retention
+	s.progress.completeHeader(segment)
 	upload, err := s.Archive.PrepareUpload(segment)
 	return preparedSegment{link{segment.Header, segment.Digest}, upload}, err
 }
@@ -151,5 +168,6 @@ func (s *session) publishSegment(ctx context.Context, segment preparedSegment) (
 	}
 	s.last, s.hasPublished = segment.link, true
 	s.progress.setPublished(segment.Header)
+	sendSignal(s.heartbeat)
 	return nil
 }

@@ -6,14 +6,16 @@
 //   - The sampler reads the cluster's revision every second, whatever the archive does.
 //   - The publisher reads the changes through the last sample from all shards, and creates the next segment. While the
 //     archive fails, it repeats that one upload, and the cluster's history is the buffer.
-//   - The maintainer checks the archive, writes bases and prunes, through its own connection.
+//   - The maintainer reads the archive back, writes bases through its own connection, and prunes.
 //   - The reporter tells the catalog the lag, and the history that the others need.
 //
 // The publisher is in one of these states:
 //
-//	waiting    until the last writer has been silent for takeoverDelay; an active one refuses this command
+//	waiting    for takeoverDelay, unless the last writer has stopped cleanly; an active one refuses this command
 //	starting   it publishes the first segment of a chain: in an empty archive, after a damaged head, or after a gap
 //	following  each segment continues at the last revision of the previous one
+//	stopping   after the stop signal it goes on, until the maintainer has read back a state that follows the signal
+//	stopped    it has published a segment that records this
 //
 // The wait only decides which of two writers goes on. The archive's exclusive creation keeps the log consistent.
 package continuous
@@ -40,8 +42,8 @@ const (
 	segmentInterval = time.Second
 	takeoverDelay   = 5 * segmentInterval / 2
 	retryDelay      = time.Second
-	// shutdownTimeout bounds the publication of the last changes after the context has ended.
-	shutdownTimeout = 10 * time.Second
+	// shutdownTimeout is the time without a new segment after which a stop fails.
+	shutdownTimeout = 20 * time.Second
 )
 
 // errOtherCluster refuses an archive that may be the last copy of another cluster.
@@ -60,19 +62,21 @@ type Options struct {
 	ReportMessage func(format string, arguments ...any)
 }
 
-// Run backs up the cluster until ctx ends, and then publishes the remaining changes. Once it has published a segment, it
-// outlasts every failure except another writer or another cluster.
+// Run backs up the cluster until ctx ends. It then returns nil once a restore would give every write from before that.
+// Once it has published a segment, it outlasts every failure except another writer or another cluster.
 func Run(ctx context.Context, options Options) error {
-	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancel) })()
+	workContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	heartbeat := make(chan struct{}, 1)
+	defer context.AfterFunc(ctx, func() { cancel(waitForStall(workContext, heartbeat)) })()
+	verified := &verifier{Options: options}
 	for hasPublished := false; ; {
-		s := &session{Options: options, stopped: ctx.Done()}
+		s := &session{Options: options, stopContext: ctx, heartbeat: heartbeat, verifier: verified}
 		err := s.run(workContext)
 		hasPublished = hasPublished || s.hasPublished
 		switch {
 		case err != nil && ctx.Err() != nil:
-			return fmt.Errorf("stopped without the last changes: %w", err)
+			return fmt.Errorf("stopped without the last changes: %w", cmp.Or(context.Cause(workContext), err))
 		case err == nil || !hasPublished || errors.Is(err, archive.ErrOtherWriter) || errors.Is(err, errOtherCluster):
 			return err
 		}
@@ -81,13 +85,30 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
+// waitForStall returns an error once heartbeat has been silent for shutdownTimeout, or ctx has ended.
+func waitForStall(ctx context.Context, heartbeat <-chan struct{}) error {
+	for {
+		select {
+		case <-heartbeat:
+		case <-time.After(shutdownTimeout):
+			return fmt.Errorf("no segment could be saved for %v", shutdownTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // session lasts until a call to the cluster fails.
 type session struct {
 	Options
-	stopped  <-chan struct{}
-	cluster  *clusterclient.Cluster
-	sampler  *sampler
-	progress *progress
+	// stopContext ends with the stop signal. heartbeat signals each published segment.
+	stopContext context.Context
+	heartbeat   chan<- struct{}
+	cluster     *clusterclient.Cluster
+	sampler     *sampler
+	progress    *progress
+	// verifier belongs to the maintainer until that has ended.
+	verifier *verifier
 	// The remaining fields belong to the publisher. last is the last published segment.
 	last         link
 	hasPublished bool
@@ -108,20 +129,33 @@ func (s *session) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.sampler, s.progress = newSampler(s.cluster), newProgress(s.last.Header)
+	s.sampler, s.progress = newSampler(s.cluster), newProgress(s.last.Header, s.Retention)
 	if isFollowing {
 		s.ReportMessage("continuing backup %x after revision %d", s.last.ArchiveID, s.last.Through)
-		s.sampler.addPastMarks(ctx, s.last.GetLastMark().Time)
+		s.sampler.lastMark = s.last.GetLastMark()
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	s.verifier.startSession(s.last)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.sampler.run(ctx, s.stopped) })
+	verified := make(chan struct{})
+	group.Go(func() error { return s.sampler.run(ctx, s.stopContext.Done(), verified) })
 	group.Go(func() error { return s.reportProgress(ctx) })
-	group.Go(func() error { return (&maintainer{Options: s.Options, progress: s.progress}).run(ctx) })
-	group.Go(func() error { return cmp.Or(s.publishSegments(ctx, isFollowing), errFinished) })
+	group.Go(func() error { return s.reportStop(ctx) })
+	group.Go(func() error {
+		err := (&maintainer{session: s}).run(ctx)
+		if err == nil {
+			close(verified)
+		}
+		return err
+	})
+	group.Go(func() error {
+		if err := s.publishSegments(ctx, isFollowing); err != nil {
+			return err
+		}
+		return cmp.Or(s.publishStop(ctx), errFinished)
+	})
 	err = group.Wait()
-	if cancel(); errors.Is(err, errFinished) {
-		s.ReportMessage("stopped after revision %d", s.last.Through)
+	if s.verifier.headDigest = s.last.digest; errors.Is(err, errFinished) {
+		s.ReportMessage("stopped after revision %d", s.verifier.point.Revision)
 		return nil
 	}
 	return err
@@ -147,8 +181,10 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 		if head.ClusterID != state.ClusterID && !slices.Contains(state.FormerClusterIDs, head.ClusterID) {
 			return false, fmt.Errorf("%w, %x instead of %x; pass a new location", errOtherCluster, head.ClusterID, state.ClusterID)
 		}
-		if err := backoff.Sleep(ctx, min(time.Until(head.WriteTime.Add(takeoverDelay)), takeoverDelay)); err != nil {
-			return false, err
+		if !head.IsStopped || head.Sequence != lastSequence {
+			if err := backoff.Sleep(ctx, takeoverDelay); err != nil {
+				return false, err
+			}
 		}
 		if added, err := s.Archive.ListSegments(ctx, lastSequence); err != nil {
 			return false, err

@@ -132,10 +132,13 @@ func (k *Key) DecryptAt(input *io.SectionReader) (*io.SectionReader, error) {
 	return io.NewSectionReader(plaintext, 0, size), convertError(err)
 }
 
+// IsEncrypted reports whether content starts like the output of a Key.
+func IsEncrypted(content []byte) bool { return bytes.HasPrefix(content, []byte(signature)) }
+
 // checkSignature refuses plaintext if there is a key, since anyone could have written that.
 func (k *Key) checkSignature(input *bufio.Reader) error {
 	start, err := input.Peek(len(signature))
-	switch isEncrypted := string(start) == signature; {
+	switch isEncrypted := IsEncrypted(start); {
 	case err != nil && !errors.Is(err, io.EOF):
 		return err
 	case isEncrypted && k == nil:

@@ -1,0 +1,171 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
+	"github.com/rovana-cloud/kshard/internal/tools/encryption"
+)
+
+const savedMessage = "saved a base"
+
+func TestStopWaitsForARangeDeletion(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	source.startDeletion()
+	revision := source.putKey()
+	writer.signalStop()
+	writer.waitForMessage("waiting for the end of a range delete", 1)
+	source.finishDeletion()
+	writer.stopCleanly()
+	requireCleanStop(t, archived, revision)
+}
+
+func TestStopEndsBetweenConsecutiveRangeDeletions(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	source.startDeletion()
+	revision := source.putKey()
+	writer.signalStop()
+	writer.waitForMessage("waiting for the end of a range delete", 1)
+	source.edit(func(revision domain.Revision) {
+		source.hidden[0].End = revision
+		source.hidden = append(source.hidden, wire.HiddenInterval{After: revision, End: 1 << 40})
+	})
+	writer.stopCleanly()
+	require.GreaterOrEqual(t, restoreState(t, archived, archive.Target{}).Revision, revision)
+}
+
+func TestStopWaitsForTheFirstBase(t *testing.T) {
+	t.Parallel()
+	source, isStarted, isReleased := startFakeCluster(t), make(chan struct{}), make(chan struct{})
+	archived, _ := createArchive(t)
+	signalStart := sync.OnceFunc(func() { close(isStarted) })
+	writer := source.startWriter(archive.Archive{Store: hookedStore{archived.Store, func(write func() error) error {
+		signalStart()
+		<-isReleased
+		return write()
+	}}})
+	<-isStarted
+	revision := source.putKey()
+	writer.signalStop()
+	writer.waitForMessage("waiting for the base", 1)
+	close(isReleased)
+	writer.stopCleanly()
+	requireCleanStop(t, archived, revision)
+}
+
+func TestStopReplacesAChainThatARestoreCannotRead(t *testing.T) {
+	t.Parallel()
+	for _, directory := range []string{"base", "log"} {
+		t.Run(directory, func(t *testing.T) {
+			t.Parallel()
+			source := startFakeCluster(t)
+			archived, root := createArchive(t)
+			source.putKey()
+			writer := source.startWriter(archived)
+			writer.waitForMessage(savedMessage, 1)
+			writer.stopCleanly()
+			paths, err := filepath.Glob(filepath.Join(root, directory, "0*"))
+			require.NoError(t, err)
+			path := paths[max(len(paths)-2, 0)]
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.NoError(t, os.Truncate(path, info.Size()-1))
+
+			revision := source.putKey()
+			source.startWriter(archived).stopCleanly()
+			requireCleanStop(t, archived, revision)
+			require.True(t, archive.IsDamage(archived.VerifyHistory(t.Context(), clustertest.SilentReporter{})))
+		})
+	}
+}
+
+func TestBaseWithoutAReplyIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archive.Archive{Store: hookedStore{archived.Store, func(write func() error) error {
+		return errors.Join(write(), context.DeadlineExceeded)
+	}}})
+	writer.waitForMessage(savedMessage, 1)
+	writer.stopCleanly()
+	bases, err := archived.ListBases(t.Context())
+	require.NoError(t, err)
+	require.Len(t, bases, 1)
+}
+
+func TestRotationLeadsToABaseThatNeedsOnlyTheNewKey(t *testing.T) {
+	t.Parallel()
+	source, formerIdentity, newIdentity := startFakeCluster(t), generateIdentity(t), generateIdentity(t)
+	archived, _ := createArchive(t)
+	key, path := createKeyFile(t, formerIdentity)
+	archived.Key = key
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	require.NoError(t, os.WriteFile(path+".new", []byte(newIdentity+formerIdentity), 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
+	writer.waitForMessage(savedMessage, 2)
+	revision := source.putKey()
+
+	// A command with the former file neither takes over nor continues after the stop.
+	stale := archived
+	stale.Key, _ = createKeyFile(t, formerIdentity)
+	require.ErrorIs(t, source.startWriter(stale).waitForExit(), encryption.ErrKeyMismatch)
+	writer.stopCleanly()
+	require.ErrorIs(t, source.startWriter(stale).waitForExit(), encryption.ErrKeyMismatch)
+	require.NoError(t, archived.VerifyHistory(t.Context(), clustertest.SilentReporter{}))
+	archived.Key, _ = createKeyFile(t, newIdentity)
+	requireCleanStop(t, archived, revision)
+}
+
+func TestTimesDuringAPauseAreDated(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	source.samplerPause.Lock()
+	revision := source.putKey()
+	time.Sleep(4 * time.Second)
+	pastTime := time.Now()
+	laterRevision := source.putKey()
+	time.Sleep(time.Second)
+	source.samplerPause.Unlock()
+	writer.stopCleanly()
+	result := restoreState(t, archived, archive.Target{Time: pastTime})
+	require.GreaterOrEqual(t, result.Revision, revision)
+	require.Less(t, result.Revision, laterRevision)
+}
+
+func TestWriterReportsALostBaseOfTheRetention(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, root := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	waitForRevision(t, archived, source.putKey())
+	writer.stopCleanly()
+	bases, err := archived.ListBases(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(root, fmt.Sprint(bases[0]))))
+	source.startWriter(archived).waitForMessage("a base is missing", 1)
+}
