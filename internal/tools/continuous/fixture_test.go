@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,9 +121,10 @@ func (c *fakeCluster) answerGateway(request ingest.Request) *ingest.Reply {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	reply := &ingest.Reply{Revision: c.getRevision()}
-	if request.Operation == ingest.Describe {
+	switch request.Operation {
+	case ingest.Describe:
 		reply.State = &cluster.State{ClusterID: 1, FormatVersion: codec.Version6, Routing: keyspace.Table{{Shard: 1}}}
-	} else if request.Operation == ingest.ReadChanges || request.Operation == ingest.ReadPage {
+	case ingest.ReadChanges, ingest.ReadPage:
 		reply.Revision = request.Revision
 		for _, change := range c.changes {
 			if change.ModRevision > request.After && change.ModRevision <= request.Revision {
@@ -178,6 +180,19 @@ type hookedStore struct {
 
 func (s hookedStore) WriteObject(ctx context.Context, name string, checkTarget func() error, produce func(io.Writer) error) error {
 	return s.wrapBase(func() error { return s.Store.WriteObject(ctx, name, checkTarget, produce) })
+}
+
+// expiringStore refuses segments once isExpired is set.
+type expiringStore struct {
+	objectstore.Store
+	isExpired atomic.Bool
+}
+
+func (s *expiringStore) CreateObject(ctx context.Context, name string, data []byte) error {
+	if s.isExpired.Load() {
+		return objectstore.ErrCredentialsExpired
+	}
+	return s.Store.CreateObject(ctx, name, data)
 }
 
 func createArchive(t *testing.T) (_ archive.Archive, root string) {

@@ -146,16 +146,16 @@ func (s *session) prepareSegment(previous link, segment *archive.Segment) (prepa
 
 // publishSegment repeats a failed upload, but the session's first one only once.
 func (s *session) publishSegment(ctx context.Context, segment preparedSegment) (err error) {
-	if err = segment.upload.Publish(ctx); err != nil && !s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) {
+	if err = segment.upload.Publish(ctx); err != nil && !s.hasPublished && !isFatal(err) {
 		s.pruneArchive(ctx)
 		err = segment.upload.Publish(ctx)
 	}
 	if err == nil && !s.hasPublished {
 		err = segment.upload.CheckExclusion(ctx)
 	}
-	if err != nil && s.hasPublished && !errors.Is(err, archive.ErrOtherWriter) && ctx.Err() == nil {
+	if err != nil && s.hasPublished && !isFatal(err) && ctx.Err() == nil {
 		s.ReportMessage("warning: %v; retrying", err)
-		for err != nil && !errors.Is(err, archive.ErrOtherWriter) && backoff.Sleep(ctx, retryDelay) == nil {
+		for err != nil && !isFatal(err) && backoff.Sleep(ctx, retryDelay) == nil {
 			err = segment.upload.Publish(ctx)
 		}
 		if err == nil {

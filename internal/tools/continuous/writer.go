@@ -11,7 +11,7 @@
 //
 // The publisher is in one of these states:
 //
-//	waiting    for takeoverDelay, unless the last writer has stopped cleanly; an active one refuses this command
+//	waiting    until the last writer has been silent for takeoverDelay; an active one refuses this command
 //	starting   it publishes the first segment of a chain: in an empty archive, after a damaged head, or after a gap
 //	following  each segment continues at the last revision of the previous one
 //	stopping   after the stop signal it goes on, until the maintainer has read back a state that follows the signal
@@ -36,6 +36,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/export"
+	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
 const (
@@ -63,7 +64,7 @@ type Options struct {
 }
 
 // Run backs up the cluster until ctx ends. It then returns nil once a restore would give every write from before that.
-// Once it has published a segment, it outlasts every failure except another writer or another cluster.
+// Once it has published a segment, it outlasts every failure except those of isFatal.
 func Run(ctx context.Context, options Options) error {
 	workContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
@@ -77,12 +78,17 @@ func Run(ctx context.Context, options Options) error {
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return fmt.Errorf("stopped without the last changes: %w", cmp.Or(context.Cause(workContext), err))
-		case err == nil || !hasPublished || errors.Is(err, archive.ErrOtherWriter) || errors.Is(err, errOtherCluster):
+		case err == nil || !hasPublished || isFatal(err):
 			return err
 		}
 		options.ReportMessage("warning: %v; starting again", err)
 		time.Sleep(retryDelay)
 	}
+}
+
+// isFatal reports whether this process cannot recover from err.
+func isFatal(err error) bool {
+	return errors.Is(err, archive.ErrOtherWriter) || errors.Is(err, errOtherCluster) || errors.Is(err, objectstore.ErrCredentialsExpired)
 }
 
 // waitForStall returns an error once heartbeat has been silent for shutdownTimeout, or ctx has ended.
@@ -181,10 +187,8 @@ func (s *session) waitForArchive(ctx context.Context) (isFollowing bool, err err
 		if head.ClusterID != state.ClusterID && !slices.Contains(state.FormerClusterIDs, head.ClusterID) {
 			return false, fmt.Errorf("%w, %x instead of %x; pass a new location", errOtherCluster, head.ClusterID, state.ClusterID)
 		}
-		if !head.IsStopped || head.Sequence != lastSequence {
-			if err := backoff.Sleep(ctx, takeoverDelay); err != nil {
-				return false, err
-			}
+		if err := backoff.Sleep(ctx, takeoverDelay); err != nil {
+			return false, err
 		}
 		if added, err := s.Archive.ListSegments(ctx, lastSequence); err != nil {
 			return false, err

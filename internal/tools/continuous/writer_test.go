@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
+	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
 )
 
 const savedMessage = "saved a base"
@@ -168,4 +169,14 @@ func TestWriterReportsALostBaseOfTheRetention(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(root, fmt.Sprint(bases[0]))))
 	source.startWriter(archived).waitForMessage("a base is missing", 1)
+}
+
+func TestExpiredCredentialsEndTheWriter(t *testing.T) {
+	t.Parallel()
+	archived, _ := createArchive(t)
+	store := &expiringStore{Store: archived.Store}
+	writer := startFakeCluster(t).startWriter(archive.Archive{Store: store})
+	writer.waitForMessage(savedMessage, 1)
+	store.isExpired.Store(true)
+	require.ErrorIs(t, writer.waitForExit(), objectstore.ErrCredentialsExpired)
 }
