@@ -9,3 +9,8 @@
   3. Kill that shard's nodes, and create a pod each second for 70 s.
 - **Result:** 12 pods are admitted, with kshard-apiserver and with kube-apiserver 1.37. With the shard running, 3 are.
 - **Cause:** the informer of pods stalls without an error. At each resync, the quota controller overwrites `status.used` with its stale count, so the namespace gets its whole remaining quota again.
+
+## Duplicate pods
+
+`stalled-pod-informer-duplicates-pods.py` has the same outage and cause. It scales a ReplicaSet to 10 and creates a Job of one pod. After 310 s, when the controllers' expectations have expired,
+it scales to 11 and annotates the Job. The ReplicaSet then has 21 pods and the Job 2. With the shard running, they have 11 and 1. Without an update of the owner, no duplicate appeared in 425 s.
