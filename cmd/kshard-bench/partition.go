@@ -1,16 +1,18 @@
 package main
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 )
 
 func newPartitionCommand() *cobra.Command {
-	o, partCount := newOptions(), 0
+	o, partCount, allowsLeaseSplit := newOptions(), 0, false
 	command := &cobra.Command{
 		Use:     "partition --parts N",
 		Short:   "Print the keys that cut the dataset into ranges of equal expected load",
@@ -29,10 +31,15 @@ func newPartitionCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if leases := (keyspace.Layout{Prefix: keyspace.ParsePrefix(config.Dataset.Prefix)}).GetLeaseSpan(); !allowsLeaseSplit && slices.ContainsFunc(boundaries, leases.IsDividedAt) {
+				boundaries = append(slices.DeleteFunc(boundaries, leases.IsDividedAt), leases.Start, leases.End)
+				slices.Sort(boundaries)
+			}
 			return o.output.printResult(command, boundaries, strings.Join(boundaries, "\n")+"\n")
 		},
 	}
 	command.Flags().IntVar(&partCount, "parts", 0, "number of ranges (required)")
+	command.Flags().BoolVar(&allowsLeaseSplit, "allow-lease-split", false, "also cut the leases, for the same flag of kshard split")
 	o.addDatasetFlags(command)
 	return command
 }

@@ -40,6 +40,11 @@ func addTargetFlags(command *cobra.Command) func(name string) admin.Target {
 	return func(name string) admin.Target { return admin.Target{Name: name, Namespace: *namespace} }
 }
 
+// addLeaseSplitFlag adds the override of every subcommand that changes placement rules.
+func addLeaseSplitFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("allow-lease-split", false, "divide the leases, although the loss of one of their shards can then remove all endpoints from Services")
+}
+
 // runToGoal submits a command, waits for its goal, and prints the result.
 func (f *goalFlags) runToGoal(command *cobra.Command, method string, request any) error {
 	var goal admin.Goal

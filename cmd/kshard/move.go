@@ -18,18 +18,18 @@ this command is interrupted. It leaves a pin rule, so the balancer does not undo
 
 ` + targetHelp,
 		Example: `  kshard move events --to 5
-  kshard move leases --namespace kube-node-lease --to 6
+  kshard move pods --namespace team-a --to 6
   kshard move /registry/example.com/sandboxes --to 2 --no-wait`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, buildTarget := addGoalFlags(command), addTargetFlags(command)
+	flags, buildTarget, allowsLeaseSplit := addGoalFlags(command), addTargetFlags(command), addLeaseSplitFlag(command)
 	destination := command.Flags().String("to", "", "ID of the destination shard (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("--to", *destination)
 		if err != nil {
 			return err
 		}
-		return flags.runToGoal(command, admin.MethodMove, admin.MoveRequest{Target: buildTarget(arguments[0]), To: shards[0]})
+		return flags.runToGoal(command, admin.MethodMove, admin.MoveRequest{Target: buildTarget(arguments[0]), To: shards[0], AllowsLeaseSplit: *allowsLeaseSplit})
 	}
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 )
 
 func init() {
@@ -63,7 +64,11 @@ func injectAllowedStop(s *simulation, task *eventloop.Task) bool {
 		}
 		shards := s.getState().Shards
 		status := fetchStatus(s, task)
-		return status != nil && len(status.Problems) == 0 &&
+		// runOperator divides the leases, which matters only to kube-controller-manager.
+		isRelevant := func(problem admin.Problem) bool {
+			return !strings.Contains(problem.Description, clusterstatus.LeaseSplitRisk)
+		}
+		return status != nil && !slices.ContainsFunc(status.Problems, isRelevant) &&
 			slices.EqualFunc(shards, s.getState().Shards, func(a, b cluster.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }) &&
 			!slices.ContainsFunc(s.listMachines(cluster.RoleCoordinator), func(m *machine) bool { return m.process.requestCount > 0 }) && !s.clients.hasAdminCommand
 	}) || s.isStopping {

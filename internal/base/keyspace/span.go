@@ -41,6 +41,16 @@ func (s Span) IsSingleKey() bool {
 // ContainsKey reports whether key is in the span.
 func (s Span) ContainsKey(key string) bool { return key >= s.Start && (s.End == "" || key < s.End) }
 
+// IsDividedAt reports whether the span has keys on both sides of boundary.
+func (s Span) IsDividedAt(boundary string) bool {
+	return boundary != s.Start && s.ContainsKey(boundary)
+}
+
+// IsDividedBy reports whether other contains some keys of the span, but not all.
+func (s Span) IsDividedBy(other Span) bool {
+	return s.IsDividedAt(other.Start) || s.IsDividedAt(other.End)
+}
+
 // ContainsSpan reports whether every key of other is in the span.
 func (s Span) ContainsSpan(other Span) bool {
 	return other.Start >= s.Start && (s.End == "" || (other.End != "" && other.End <= s.End))

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
@@ -50,7 +51,7 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	if len(rules) > len(shards) {
 		warnings = append(warnings, fmt.Sprintf("%d parts share %d available shards; `kshard shard add` creates more", len(rules), len(shards)))
 	}
-	return c.replaceRules(task, request.Target, span, rules, warnings...)
+	return c.replaceRules(task, request.Target, catalogstate.ReplaceRules{Span: span, Rules: rules}, request.AllowsLeaseSplit, warnings...)
 }
 
 // findParentRule returns the shards to which the operator has confined all of span, by reservations or by pins
@@ -96,7 +97,7 @@ func (c *adminController) selectBoundaries(task *eventloop.Task, span keyspace.S
 		}
 		var boundaries []string
 		layout := c.View.GetState().GetLayout()
-		task.RunInBackground(func() { boundaries = profile.DivideEvenly(layout, span.Start, request.Parts) })
+		task.RunInBackground(func() { boundaries = profile.DivideEvenly(layout, span.Start, request.Parts, request.AllowsLeaseSplit) })
 		return boundaries, nil
 	}
 	if request.Parts != 0 || boundaryCount >= maxExplicitPartCount {
@@ -104,7 +105,7 @@ func (c *adminController) selectBoundaries(task *eventloop.Task, span keyspace.S
 	}
 	boundaries := slices.Clone(request.AtKeys)
 	for _, key := range boundaries {
-		if key == span.Start || !span.ContainsKey(key) || len(key) > admin.MaxPrefixLength {
+		if !span.IsDividedAt(key) || len(key) > admin.MaxPrefixLength {
 			return nil, fmt.Errorf("--at-key %q must be a key under the prefix %q, of at most %d bytes", key, span.Start, admin.MaxPrefixLength)
 		}
 	}

@@ -25,7 +25,7 @@ func TestPlanSpreadsLargeTypesAndObeysRules(t *testing.T) {
 	}
 	addKeys("/registry/configmaps/%03d/%06d", 10, 10)
 	addKeys("/registry/events/%03d/%06d", 10, 1000)
-	addKeys("/registry/leases/%03d/%06d", 1, 30_000)
+	addKeys("/registry/jobs/%03d/%06d", 1, 30_000)
 	addKeys("/registry/minions/%03d-%06d", 1, 5000)
 	addKeys("/registry/pods/%03d/%06d", 200, 300)
 	sizes := sizeProfile{layout: keyspace.Layout{Prefix: "/registry"}}
@@ -48,4 +48,17 @@ func TestPlanSpreadsLargeTypesAndObeysRules(t *testing.T) {
 	for _, route := range routing.Partition(keyspace.NewPrefixSpan("/registry/pods/")) {
 		require.Regexp(t, "/$", route.Start, "a boundary divides a namespace")
 	}
+}
+
+func TestPlanKeepsTheLeasesOnOneShard(t *testing.T) {
+	state := &cluster.State{Routing: keyspace.Table{{Shard: 1}}, Shards: []cluster.Shard{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}}
+	sizes := sizeProfile{layout: keyspace.Layout{Prefix: "/registry"}}
+	for index := range 30_000 {
+		sizes.addObject(fmt.Sprintf("/registry/leases/%03d/%06d", index/10_000, index), 3000)
+	}
+	routing := state.Routing
+	for _, route := range sizes.planRoutes(state) {
+		routing = routing.Assign(route.Span, route.Shard)
+	}
+	require.Len(t, routing.Partition(sizes.layout.GetLeaseSpan()), 1)
 }

@@ -59,10 +59,14 @@ const maxPartError = 0.4
 
 // DivideEvenly returns the partCount-1 ascending keys that divide the keys under prefix into parts
 // of about equal stored size. It prefers namespace boundaries. Where the profile has too few keys,
-// it divides the alphabet of Kubernetes names instead.
-func (p Profile) DivideEvenly(layout keyspace.Layout, prefix string, partCount int) []string {
+// it divides the alphabet of Kubernetes names instead. Unless allowsLeaseSplit is set, the leases count as one key.
+func (p Profile) DivideEvenly(layout keyspace.Layout, prefix string, partCount int, allowsLeaseSplit bool) []string {
 	span := keyspace.NewPrefixSpan(prefix)
 	coarse, fine := p.listBoundaries(layout, span, byNamespace), p.listBoundaries(layout, span, byKey)
+	if leases := layout.GetLeaseSpan(); !allowsLeaseSplit {
+		dividesLeases := func(b boundary) bool { return b.key != span.Start && b.key != span.End && leases.IsDividedAt(b.key) }
+		coarse, fine = slices.DeleteFunc(coarse, dividesLeases), slices.DeleteFunc(fine, dividesLeases)
+	}
 	if len(fine)-1 < partCount {
 		return divideAlphabet(prefix, partCount)
 	}
@@ -112,9 +116,7 @@ func (p Profile) findMiddle(layout keyspace.Layout, prefix string, span keyspace
 			return boundaries[min(max(selectNearest(boundaries, middle), 1), len(boundaries)-2)].key
 		}
 	}
-	keys := slices.DeleteFunc(divideAlphabet(prefix, MaxPartCount), func(key string) bool {
-		return key == span.Start || !span.ContainsKey(key)
-	})
+	keys := slices.DeleteFunc(divideAlphabet(prefix, MaxPartCount), func(key string) bool { return !span.IsDividedAt(key) })
 	if len(keys) == 0 {
 		return ""
 	}

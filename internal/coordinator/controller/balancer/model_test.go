@@ -221,9 +221,12 @@ func (m *clusterModel) getPeakTraffic() (peak float64) {
 
 func (m *clusterModel) countMoves() int { return len(m.finishedMoves) + len(m.ActiveMoves) }
 
-// getPeakUtilization returns the highest utilization of any CPU or log.
-func (m *clusterModel) getPeakUtilization() (peak float64) {
+// getPeakUtilization returns the highest utilization of any CPU or log, except those of excludedShards.
+func (m *clusterModel) getPeakUtilization(excludedShards ...domain.ShardID) (peak float64) {
 	for _, shard := range m.Shards {
+		if slices.Contains(excludedShards, shard.ID) {
+			continue
+		}
 		peak = max(peak, shard.Log.Utilization, getPeak(shard.Nodes, func(node domain.NodeID) float64 { return m.NodeUsages[node][CPU].Utilization }))
 	}
 	return peak

@@ -190,7 +190,7 @@ func TestBoundaryPreference(t *testing.T) {
 	}{
 		"type":      {func(index int) string { return fmt.Sprintf("/registry/t%d/ns%02d/x", index/55, index) }, "/registry/t1/"},
 		"namespace": {func(index int) string { return fmt.Sprintf("/registry/pods/ns%d/x%02d", index/55, index) }, "/registry/pods/ns1/"},
-		"name":      {func(index int) string { return fmt.Sprintf("/registry/leases/kube-node-lease/n%02d", index) }, "/registry/leases/kube-node-lease/n50"},
+		"name":      {func(index int) string { return fmt.Sprintf("/registry/secrets/default/n%02d", index) }, "/registry/secrets/default/n50"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var points []Point
@@ -263,7 +263,7 @@ func TestEmptiedSpanIsMerged(t *testing.T) {
 
 func TestDivideEvenly(t *testing.T) {
 	const prefix = "/registry/pods/"
-	require.Equal(t, []string{prefix + "gn", prefix + "na", prefix + "tn"}, Profile{}.DivideEvenly(layout, prefix, 4))
+	require.Equal(t, []string{prefix + "gn", prefix + "na", prefix + "tn"}, Profile{}.DivideEvenly(layout, prefix, 4, false))
 
 	var points []Point
 	for index := range 100 {
@@ -271,9 +271,9 @@ func TestDivideEvenly(t *testing.T) {
 		points = append(points, newStoredPoint(fmt.Sprintf("%s%s/x%02d", prefix, namespace, index), 10))
 	}
 	profile := NewProfile(points)
-	require.Equal(t, []string{prefix + "a/", prefix + "huge/", prefix + "huge/x75"}, profile.DivideEvenly(layout, prefix, 4))
+	require.Equal(t, []string{prefix + "a/", prefix + "huge/", prefix + "huge/x75"}, profile.DivideEvenly(layout, prefix, 4, false))
 	for partCount := 2; partCount <= MaxPartCount; partCount++ {
-		keys := profile.DivideEvenly(layout, prefix, partCount)
+		keys := profile.DivideEvenly(layout, prefix, partCount, false)
 		require.True(t, slices.IsSorted(keys))
 		require.Len(t, slices.Compact(keys), partCount-1)
 	}

@@ -49,6 +49,14 @@ func (r Rules) FindPin(key string) *Pin {
 	return &r.Pins[index]
 }
 
+// DividesSpan reports whether a rule covers only a part of span, or spreads exactly span over several shards.
+func (r Rules) DividesSpan(span keyspace.Span) bool {
+	return slices.ContainsFunc(r.Pins, func(pin Pin) bool { return span.IsDividedBy(pin.Span) }) ||
+		slices.ContainsFunc(r.Spreads, func(spread Spread) bool {
+			return span.IsDividedBy(spread.Span) || (spread.Span == span && spread.ShardCount > 1)
+		})
+}
+
 func (r Rules) isAllowed(key string, shard domain.ShardID, reserved map[domain.ShardID]bool) bool {
 	if pin := r.FindPin(key); pin != nil {
 		return slices.Contains(pin.Shards, shard)
@@ -141,7 +149,7 @@ func (p *planner) addOwner(spread Spread, segments []keyspace.Route, owners []do
 		if !p.isFree[segment.Shard] || len(destinations) == 0 {
 			continue
 		}
-		if middle := p.Profile.findMiddle(p.Layout, spread.Start, segment.Span); middle != "" {
+		if middle := p.findCut(spread.Start, segment.Span); middle != "" {
 			p.addRequiredMove(keyspace.Route{Span: keyspace.Span{Start: middle, End: segment.End}, Shard: segment.Shard}, destinations, "spread rule")
 			return
 		}

@@ -148,7 +148,7 @@ func TestBottleneckIsRelievedWithinTwoMinutes(t *testing.T) {
 		"CPU at twice its limit":    {12, 4, 80_000, 100_000},
 		"CPU of overlapping shards": {5, 3, 170_000, 100_000},
 	} {
-		for _, typeName := range []string{"pods", "leases"} {
+		for _, typeName := range []string{"pods", "events"} {
 			t.Run(name+"/"+typeName, func(t *testing.T) {
 				t.Parallel()
 				m := newSmallModel(testCase.nodeCount, typeName, 600<<20)
@@ -176,18 +176,20 @@ func TestAddedShardIsUsedOnlyWhenNeeded(t *testing.T) {
 	require.Equal(t, []domain.ShardID{4, 13}, ListOwners(m.Routing, newSpan("pods")))
 }
 
-// Each node has about one core. The load is four times the reference rates.
+// Each node has about one core. The load is four times the reference rates, at which the leases alone saturate their shard.
 func TestOverloadedFreshClusterSpreadsWithinAMinute(t *testing.T) {
 	data, err := dataset.New(dataset.Config{Prefix: layout.Prefix, ObjectCount: 500_000, PodFraction: dataset.DefaultPodFraction, ValueSize: objectBytes})
 	require.NoError(t, err)
 	m := newClusterModel(100, 300)
 	m.fillCluster(data, 170_000, false)
 	m.cpuCapacity, m.rateFactor, m.now = 100_000, 4, 0
-	for m.runReferenceLoad(data, roundInterval); m.getPeakUtilization() >= 1 && m.now < 10*time.Minute; {
+	for m.runReferenceLoad(data, roundInterval); m.getPeakUtilization(ListOwners(m.Routing, newSpan("leases"))...) >= 1 && m.now < 10*time.Minute; {
 		m.runReferenceLoad(data, roundInterval)
 	}
 	t.Log(m)
 	require.LessOrEqual(t, m.now, time.Minute)
+	require.Len(t, ListOwners(m.Routing, newSpan("leases")), 1)
+	requireSeparateShards(t, m)
 }
 
 // The load is four times the reference rates, on 24 nodes whose CPUs and logs stay far below their limits.

@@ -57,7 +57,7 @@ func (p *planner) addRequiredMove(route keyspace.Route, destinations []domain.Sh
 			p.addMove(Move{part, route.Shard, p.selectLeastLoaded(part, fitting), reason})
 			return
 		}
-		if part.Start = p.Profile.findMiddle(p.Layout, p.Layout.FindSpanScope(part).Type, part); part.Start == "" || p.getDiskBytes(route.Shard, part) <= minShedBytes {
+		if part.Start = p.findCut(p.Layout.FindSpanScope(part).Type, part); part.Start == "" || p.getDiskBytes(route.Shard, part) <= minShedBytes {
 			break
 		}
 	}

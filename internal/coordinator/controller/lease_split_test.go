@@ -1,0 +1,56 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+var (
+	allLeases  = admin.Target{Name: "leases"}
+	nodeLeases = admin.Target{Name: "leases", Namespace: "kube-node-lease"}
+)
+
+func TestCommandsThatDivideTheLeasesAreRefused(t *testing.T) {
+	c := startCluster(t, 4, 3)
+	c.waitForGoal(c.submitCommand(admin.MethodSetRule, admin.SetRuleRequest{Target: allLeases, Kind: admin.RuleReserve, Shards: []domain.ShardID{2, 3}}))
+	expectedRules := c.GetStatus().Rules
+	for _, call := range []struct {
+		method  string
+		request any
+	}{
+		{admin.MethodSplit, admin.SplitRequest{Target: nodeLeases, Parts: 2}},
+		{admin.MethodSplit, admin.SplitRequest{Target: allLeases, Parts: 2}},
+		{admin.MethodSplit, admin.SplitRequest{Target: allLeases, At: []string{"team-a"}}},
+		{admin.MethodSplit, admin.SplitRequest{Target: admin.Target{Name: "/registry"}, AtKeys: []string{"/registry/leases/kube-system/"}}},
+		{admin.MethodMove, admin.MoveRequest{Target: nodeLeases, To: 4}},
+		{admin.MethodSetRule, admin.SetRuleRequest{Target: nodeLeases, Kind: admin.RuleReserve, Shards: []domain.ShardID{4}}},
+		{admin.MethodSetRule, admin.SetRuleRequest{Target: allLeases, Kind: admin.RuleSpread, ShardCount: 2}},
+		{admin.MethodClearRules, admin.ClearRulesRequest{Target: &nodeLeases}},
+	} {
+		require.ErrorContains(t, c.callAdmin(call.method, call.request, nil), "--allow-lease-split", "%s %+v", call.method, call.request)
+	}
+	require.Equal(t, expectedRules, c.GetStatus().Rules)
+}
+
+func TestDividedLeasesAreReportedUntilTheyAreJoined(t *testing.T) {
+	c := startCluster(t, 4, 3)
+	const nodeLease = "/registry/leases/kube-node-lease/node"
+	c.putKey(nodeLease, 100)
+	for _, call := range []struct {
+		method  string
+		request any
+	}{{admin.MethodMove, admin.MoveRequest{Target: allLeases, To: 3}}, {admin.MethodClearRules, admin.ClearRulesRequest{}}} {
+		c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: nodeLeases, To: 4, AllowsLeaseSplit: true}))
+		require.Contains(t, fmt.Sprint(c.GetStatus().Problems), "the leases are divided among shards [3 4]")
+		c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+		require.NoError(t, c.callAdmin(call.method, call.request, nil))
+		c.waitUntilHealthy()
+		require.EqualValues(t, 3, c.findOwner(nodeLease))
+		c.requireKey(nodeLease)
+	}
+}
