@@ -123,12 +123,8 @@ func isCustomGroup(apiVersion []byte) bool {
 
 // isSimplePath reports whether path lies outside the metadata and has no JSONPath syntax but its dots.
 func isSimplePath(path string) bool {
-	for name := range strings.SplitSeq(path, ".") {
-		if name == "" || strings.TrimLeft(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-") != "" {
-			return false
-		}
-	}
-	return !strings.HasPrefix(path, "metadata.")
+	return path != "" && strings.TrimLeft(path, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-.") == "" &&
+		!strings.HasPrefix(path, ".") && !strings.HasSuffix(path, ".") && !strings.Contains(path, "..") && !strings.HasPrefix(path, "metadata.")
 }
 
 func (v *View) getCoreField(name string) (value []byte, presence Presence) {

@@ -36,25 +36,40 @@ func newJSONView(value []byte) View {
 // visitJSONMembers passes each member of object to visit. It returns false if visit does, if object is not an object,
 // or if a name has an escape sequence or is not ASCII.
 func visitJSONMembers(object []byte, visit func(name, member []byte) bool) bool {
-	if len(object) == 0 || object[0] != '{' {
-		return false
+	length := scanJSONObject(object, func(name, text []byte) int {
+		if length := measureJSONValue(text); length > 0 && visit(name, text[:length]) {
+			return length
+		}
+		return 0
+	})
+	return length > 0 && len(skipJSONSpace(object[length:])) == 0
+}
+
+// scanJSONObject returns the length of the object that starts text, or 0 if it is unreadable. scanValue gets the name of
+// each member and the text from its value on. It returns the length of that value, or 0 to fail the scan.
+func scanJSONObject(text []byte, scanValue func(name, text []byte) int) int {
+	if len(text) == 0 || text[0] != '{' {
+		return 0
 	}
-	rest := skipJSONSpace(object[1:])
+	rest := skipJSONSpace(text[1:])
 	for isFirst := true; len(rest) > 0 && rest[0] != '}'; isFirst = false {
 		if !isFirst {
 			if rest[0] != ',' {
-				return false
+				return 0
 			}
 			rest = skipJSONSpace(rest[1:])
 		}
 		name, afterName := cutJSONName(rest)
-		length := measureJSONValue(afterName)
-		if length <= 0 || !visit(name, afterName[:length]) {
-			return false
+		length := scanValue(name, afterName)
+		if length == 0 {
+			return 0
 		}
 		rest = skipJSONSpace(afterName[length:])
 	}
-	return len(rest) > 0 && len(skipJSONSpace(rest[1:])) == 0
+	if len(rest) == 0 {
+		return 0
+	}
+	return len(text) - len(rest) + 1
 }
 
 // cutJSONName returns the text from the member's value on, or nil unless text starts with a plain name and a colon.
@@ -112,24 +127,42 @@ func measureJSONValue(text []byte) int {
 
 // findJSONPath treats null as Absent. It returns Unknown if a member of path is repeated, or its parent is not an object.
 func findJSONPath(parent []byte, path string) ([]byte, Presence) {
-	for expectedName := range strings.SplitSeq(path, ".") {
-		var child []byte
-		if !visitJSONMembers(parent, func(name, member []byte) bool {
-			if string(name) != expectedName {
-				return true
-			}
-			isFirst := child == nil
-			child = member
-			return isFirst
-		}) {
-			return nil, Unknown
-		}
-		if child == nil || string(child) == "null" {
-			return nil, Absent
-		}
-		parent = child
+	leaf, length := scanJSONPath(parent, path)
+	switch {
+	case length == 0 || len(skipJSONSpace(parent[length:])) > 0:
+		return nil, Unknown
+	case leaf == nil:
+		return nil, Absent
 	}
-	return parent, Present
+	return leaf, Present
+}
+
+// scanJSONPath is scanJSONObject, and also returns the value at path, or nil if that is absent.
+// It reads each byte once, however many names path has.
+func scanJSONPath(text []byte, path string) (leaf []byte, objectLength int) {
+	expectedName, remainingPath, isParent := strings.Cut(path, ".")
+	isFound := false
+	objectLength = scanJSONObject(text, func(name, text []byte) (length int) {
+		switch {
+		case string(name) != expectedName:
+			return measureJSONValue(text)
+		case isFound:
+			return 0
+		}
+		isFound = true
+		if isParent && bytes.HasPrefix(text, []byte("{")) {
+			leaf, length = scanJSONPath(text, remainingPath)
+			return length
+		}
+		if length = measureJSONValue(text); string(text[:length]) == "null" {
+			return length
+		} else if isParent {
+			return 0
+		}
+		leaf = text[:length]
+		return length
+	})
+	return leaf, objectLength
 }
 
 // unquoteJSON returns Unknown unless member is a string that decodes to its own bytes.
