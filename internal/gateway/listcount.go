@@ -143,7 +143,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	r.spanCount = r.count
 	r.hasPriority = r.gateway.cursors.rankList(r.List)
 	r.cacheCounts()
-	if counted != nil && counted.pageBytes > 0 && counted.count >= r.targetCount && r.mode == deliverWhole {
+	if counted != nil && counted.pageBytes > 0 && counted.pageBytes <= maxResponseBytes && counted.count >= r.targetCount && r.mode == deliverWhole {
 		// A message starts with its length. With that known, the client receives each segment while the later ones arrive.
 		r.mode, r.responseBytes = deliverChunks, counted.pageBytes
 	}

@@ -85,3 +85,11 @@ func TestPageOfKnownSizeIsSentAsItsSegmentsArrive(t *testing.T) {
 	s.pageBytesFactor = 2
 	require.ErrorIs(t, s.runList(s.getSizedPageRequest(3, 1000)).err, ErrUnavailable)
 }
+
+func TestPageAboveTheResponseLimitIsNotAnnounced(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.pageBytesFactor = maxResponseBytes / 1000
+	call := s.runList(s.getSizedPageRequest(1, 1000))
+	require.NoError(t, call.err, "the gateway measures the page itself, as without a read-ahead")
+	require.Equal(t, 1, call.chunkCount)
+}

@@ -140,6 +140,9 @@ func (i *outputItem) appendPrefix(buffer []byte) []byte {
 // appendDataFrame appends up to window bytes of the item's message. It leaves s.transfer set if
 // more remains. After an error it has appended no part of the message.
 func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([]byte, error) {
+	if size := item.size + item.followingSize; size > math.MaxInt32 {
+		return buffer, fmt.Errorf("the response has %d bytes, the limit is %d", size, math.MaxInt32)
+	}
 	if !s.hasSentHeaders {
 		buffer = s.appendHeadersFrame(buffer, nil)
 	}
@@ -210,8 +213,6 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 	_, isSplittable := item.message.(SplittableMessage)
 	message, isChunked := item.message.(ChunkedMessage)
 	switch {
-	case t == nil && item.size > math.MaxInt32:
-		return fmt.Errorf("the response has %d bytes, the limit is %d", item.size, math.MaxInt32)
 	case t == nil && isSplittable:
 		// The message is not charged for a pooled buffer, which may be large.
 		s.transfer = &transfer{buffer: item.appendPrefix(nil), unencodedSize: item.size}
