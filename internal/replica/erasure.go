@@ -16,9 +16,6 @@ const (
 	erasurePollInterval = 100 * time.Millisecond
 )
 
-// ErrSpanReleased interrupts the erasure of one replica, because the release of a span is a range deletion.
-var ErrSpanReleased = errors.New("a move has released a span during the rewrite")
-
 // HasDiscardedHistory reports whether the node has a replica of shard without a version that a compaction at revision discards.
 func (s *Service) HasDiscardedHistory(shard domain.ShardID, revision domain.Revision) bool {
 	r := s.findReplica(shard)
@@ -26,13 +23,13 @@ func (s *Service) HasDiscardedHistory(shard domain.ShardID, revision domain.Revi
 }
 
 // EraseDeletedValues removes all that the node's replica of shard has deleted from the files of its database. It returns
-// engine.ErrNoSpace if the next step does not fit on the disk. After that error or ErrSpanReleased, the caller may repeat the call.
+// engine.ErrNoSpace if the next step does not fit on the disk. After that error, the caller may repeat the call.
 func (s *Service) EraseDeletedValues(task *eventloop.Task, shard domain.ShardID, reportStep func(description string)) error {
 	r, errChanged := s.findReplica(shard), fmt.Errorf("the replica of shard %d has changed during the rewrite", shard)
 	if r == nil {
 		return errChanged
 	}
-	erasure, releaseCount := r.db.NewErasure(), r.state.ReleaseCount
+	erasure := r.db.NewErasure()
 	defer erasure.Close()
 	for !r.isClosed {
 		var progress engine.ErasureProgress
@@ -49,8 +46,6 @@ func (s *Service) EraseDeletedValues(task *eventloop.Task, shard domain.ShardID,
 		switch {
 		case err != nil:
 			return err
-		case r.applier.releaseCount.Load() != releaseCount:
-			return ErrSpanReleased
 		case stepErr != nil || progress.IsComplete:
 			return stepErr
 		case progress.IsWaiting:

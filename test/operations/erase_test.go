@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,9 +59,12 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 	d.startNode(t, 2)
 	require.NoError(t, runKshard("split", "secrets", "--at", "m"))
 
-	t.Run("defragment after a move, with the last write at the compaction revision", func(t *testing.T) {
+	t.Run("defragment after a move keeps the compaction revision, and rewrites the files once", func(t *testing.T) {
 		newValues := putValues("/registry/secrets/z/")
-		_, err := client.Compact(ctx, lastRevision)
+		putValues("/registry/configmaps/a/")
+		compactRevision := lastRevision
+		putValues("/registry/configmaps/a/")
+		_, err := client.Compact(ctx, compactRevision)
 		require.NoError(t, err)
 		require.NotEmpty(t, d.findFilesWithValues(t, oldValues))
 		_, err = client.Defragment(ctx, d.getClientAddress(1))
@@ -70,8 +74,9 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 
 		_, err = client.Defragment(ctx, d.getClientAddress(2))
 		require.NoError(t, err)
-		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(lastRevision+1))
-		require.NoError(t, err, "a second gateway has raised the compaction revision")
+		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(compactRevision))
+		require.NoError(t, err, "Defragment has raised the compaction revision")
+		require.Equal(t, 1, strings.Count(nodes[0].ReadLog(t), "erased the compacted values"), "rewrites of node 1")
 	})
 	t.Run("a dead node is named", func(t *testing.T) {
 		nodes[2].Kill()
@@ -91,6 +96,8 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 	require.NoError(t, os.Mkdir(preservedPath, 0o700))
 	require.ErrorContains(t, runKshard("erase"), fmt.Sprintf("%q on node 2", preservedPath))
 	require.DirExists(t, preservedPath)
+	require.NoError(t, os.Remove(preservedPath))
+	require.NoError(t, runKshard("erase", "--revision", fmt.Sprint(lastRevision)))
 	require.ErrorContains(t, runKshard("erase", "--revision", "1000000000000"), "current revision")
 	for key, value := range liveValues {
 		response, err := client.Get(ctx, key)

@@ -91,6 +91,11 @@ func TestMutualTLS(t *testing.T) {
 			require.ErrorContains(t, err, "requires an admin client certificate")
 		}
 	})
+	t.Run("only the admin certificate starts an erasure with Defragment", func(t *testing.T) {
+		ctx, address := harness.NewContext(t), d.getClientAddress(3)
+		require.ErrorContains(t, getError(client.Defragment(ctx, address)), "requires an admin client certificate")
+		require.NoError(t, getError(d.connectWithTLS(t, 3, "admin").Defragment(ctx, address)))
+	})
 	t.Run("only the admin certificate takes a backup", func(t *testing.T) {
 		arguments := []string{"backup", d.getPath("test.backup")}
 		_, err := harness.RunCommand(harness.NewContext(t), d.binary, append(arguments, d.listClientFlags(3, "client")...)...)

@@ -19,7 +19,7 @@ const ErasureInterval = 500 * time.Millisecond
 type Erasure struct {
 	// Revision is the compaction revision. Zero selects one above all acknowledged writes.
 	Revision domain.Revision `json:"revision,omitempty"`
-	// Barrier is a revision that was allocated once the replicas had discarded their history below Revision, or zero.
+	// Barrier is that of the last request for a rewrite, or zero. Only gateways of v0.6.0 read it.
 	Barrier domain.Revision `json:"barrier,omitempty"`
 	// CoversAllNodes is false if a node did not answer before Barrier.
 	CoversAllNodes bool `json:"covers_all_nodes,omitempty"`

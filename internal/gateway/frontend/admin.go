@@ -33,11 +33,9 @@ type adminFunction func(task *eventloop.Task, stream *grpcserver.Stream, message
 
 // newAdminMethod returns the handler of a call that, with TLS, needs an admin or a reader certificate.
 func (h *handler) newAdminMethod(method string, serve adminFunction) func(*grpcserver.Stream, []byte) error {
-	isAdmin := h.frontend.options.IsAdmin
 	return func(stream *grpcserver.Stream, message []byte) error {
-		certificate, hasTLS := stream.GetClientCertificate()
 		isReader := h.frontend.isReader(stream)
-		if hasTLS && !isReader && (isAdmin == nil || certificate == nil || !isAdmin(certificate)) {
+		if !isReader && !h.frontend.isAdmin(stream) {
 			h.runOnLoop(func() { h.frontend.logRefusal(stream) })
 			return errNotAdmin
 		}
@@ -45,6 +43,24 @@ func (h *handler) newAdminMethod(method string, serve adminFunction) func(*grpcs
 		h.startTask(h.newCall(stream, kindRead, method, "", message), func(task *eventloop.Task) ([]byte, error) { return serve(task, stream, request, isReader) })
 		return nil
 	}
+}
+
+// restrictToAdmins returns the handler of an etcd call that, with TLS, needs an admin certificate. The log names it action.
+func (h *handler) restrictToAdmins(action string, handle func(*grpcserver.Stream, []byte) error) func(*grpcserver.Stream, []byte) error {
+	return func(stream *grpcserver.Stream, message []byte) error {
+		if !h.frontend.isAdmin(stream) {
+			h.runOnLoop(func() { h.frontend.logRefusal(stream) })
+			return errNotAdmin
+		}
+		h.runOnLoop(func() { h.frontend.diagnostics.newClientLogger(stream).Info("admin action", "action", action) })
+		return handle(stream, message)
+	}
+}
+
+// isAdmin is true for every client without TLS.
+func (f *Frontend) isAdmin(stream *grpcserver.Stream) bool {
+	certificate, hasTLS := stream.GetClientCertificate()
+	return !hasTLS || (f.options.IsAdmin != nil && certificate != nil && f.options.IsAdmin(certificate))
 }
 
 func (f *Frontend) logRefusal(stream *grpcserver.Stream) {

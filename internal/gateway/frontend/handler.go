@@ -59,7 +59,7 @@ func newHandler(f *Frontend) *handler {
 		pb.Lease_LeaseGrant_FullMethodName:       newTaskMethod(h, "LeaseGrant", f.grantLease),
 		pb.Maintenance_Status_FullMethodName:     newTaskMethod(h, "Status", f.getStatus),
 		pb.Maintenance_Alarm_FullMethodName:      newTaskMethod(h, "Alarm", f.listAlarms),
-		pb.Maintenance_Defragment_FullMethodName: newTaskMethod(h, "Defragment", f.eraseCompactedValues),
+		pb.Maintenance_Defragment_FullMethodName: h.restrictToAdmins("defragment", newTaskMethod(h, "Defragment", f.eraseCompactedValues)),
 		pb.Cluster_MemberList_FullMethodName:     newTaskMethod(h, "MemberList", f.listMembers),
 		healthpb.Health_Check_FullMethodName:     newTaskMethod(h, "HealthCheck", f.checkHealth),
 		admin.FullMethod:                         h.newAdminMethod("Admin", f.serveAdminCall),

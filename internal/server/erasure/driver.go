@@ -4,15 +4,16 @@
 //
 //  1. Compaction. The catalog compacts the history below the revision, once min_retention allows it.
 //  2. Discard. Every replica has discarded that history, in a pass over all nodes during which no move existed.
-//     No later snapshot, move or log entry can then carry such a value to another node. The Driver marks that
-//     instant with a new revision, the barrier.
-//  3. Rewrite. After the barrier, the Eraser of each node replaces all files of its databases and of its log, and waits
+//     No later snapshot, move or log entry can then carry such a value to another node. The Driver then raises
+//     the barrier of its requests to the revision.
+//  3. Rewrite. The Eraser of each node replaces all files of its databases and of its log, and waits
 //     for the deletion of its temporary copies. It names the files that only an operator may delete.
 //
 // A node that does not answer delays no other node's rewrite. It could spread old values after its return, however, so
-// only a barrier that covers all nodes verifies an erasure.
+// the barrier stays at partialBarrier until it has answered, and the other nodes then rewrite their files again.
 //
-// No progress is stored. The client holds the revision and the barrier, and a restarted node repeats its rewrite.
+// The requests depend only on the revision, so a node rewrites its files once for any number of erasures at that revision.
+// No progress is stored. The client holds the revision, and a restarted node repeats its rewrite.
 // Everything in this package belongs to the node's event loop.
 package erasure
 
@@ -38,6 +39,10 @@ const (
 	callTimeout = 2 * time.Second
 	// DefaultNodeTimeout is how long an erasure waits for a node that does not answer.
 	DefaultNodeTimeout = time.Minute
+	// backupTimeout is the age of a continuous backup's last report at which an erasure stops waiting for that backup.
+	backupTimeout = 6 * cluster.BackupReportInterval
+	// partialBarrier starts a rewrite without asserting anything, since no value was replaced below the first revision.
+	partialBarrier domain.Revision = 1
 )
 
 // Driver is a gateway's side of an erasure.
@@ -78,24 +83,42 @@ func (d *Driver) RunStep(task *eventloop.Task, erasure admin.Erasure) (progress 
 		state = d.View.GetState()
 	}
 	if state.CompactRevision < erasure.Revision {
-		step := fmt.Sprintf("waiting until revision %d is older than min_retention, %v", erasure.Revision, state.Settings.MinRetention)
-		return admin.ErasureProgress{Erasure: erasure, PendingSteps: []string{step}}, nil
+		step, err := describeCompactionDelay(state, erasure.Revision, task.Loop.GetWallTime())
+		return admin.ErasureProgress{Erasure: erasure, PendingSteps: []string{step}}, err
 	}
 	if !erasure.CoversAllNodes {
 		if progress, err = d.checkDiscard(task, state, erasure); err != nil || len(progress.PendingSteps) > 0 {
 			return progress, err
 		}
-		if erasure.CoversAllNodes = len(progress.UnreachableNodes) == 0; erasure.CoversAllNodes {
-			erasure.Barrier = 0
-		}
+		erasure.CoversAllNodes = len(progress.UnreachableNodes) == 0
 	}
-	if erasure.Barrier == 0 {
-		erasure.Barrier = d.allocateRevision(task)
+	if erasure.Barrier = partialBarrier; erasure.CoversAllNodes {
+		erasure.Barrier = erasure.Revision
 	}
 	return d.callNodes(task, erasure, erasure.Barrier), nil
 }
 
-// EraseCompactedValues runs a whole erasure for the last Compact call. Concurrent callers share the next run.
+// describeCompactionDelay returns why the compaction has not reached revision. It returns an error if only an operator can end that wait.
+func describeCompactionDelay(state *cluster.State, revision domain.Revision, now time.Time) (string, error) {
+	if state.IsIngesting {
+		return "", errors.New("no history is compacted during a restore or an import; repeat the command afterward")
+	}
+	step := fmt.Sprintf("waiting until revision %d is older than min_retention, %v", revision, state.Settings.MinRetention)
+	for _, backup := range state.ContinuousBackups {
+		if backup.HeldRevision >= revision {
+			continue
+		}
+		if silence := now.Sub(time.Unix(backup.ReportUnixTime, 0)); silence > backupTimeout {
+			return "", fmt.Errorf("the continuous backup to %q needs the history from revision %d, and has not reported for %v; "+
+				"start it, or run `kshard cancel --backup %x` if it is retired, and then run `kshard erase --revision %d`",
+				backup.Location, backup.HeldRevision, silence.Round(time.Second), backup.ArchiveID, revision)
+		}
+		step = fmt.Sprintf("waiting until the continuous backup to %q no longer needs the history below revision %d", backup.Location, revision)
+	}
+	return step, nil
+}
+
+// EraseCompactedValues runs a whole erasure for the last Compact call, and compacts nothing more. Concurrent callers share the next run.
 func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
 	for runNumber := d.startedCount + 1; d.finishedCount < runNumber; {
 		if d.startedCount > d.finishedCount {
@@ -111,14 +134,12 @@ func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
 }
 
 func (d *Driver) runErasure(task *eventloop.Task) error {
-	if err := requireVersion(task); err != nil {
-		return err
-	}
-	if _, err := d.Catalog.Execute(task, catalogstate.SelectErasureRevision{}); err != nil {
+	state, err := d.fetchState(task)
+	if err = cmp.Or(err, requireVersion(task)); err != nil || getRequestedRevision(state) == 0 {
 		return err
 	}
 	runStep := func(erasure admin.Erasure) (admin.ErasureProgress, error) { return d.RunStep(task, erasure) }
-	_, err := admin.RunErasure(admin.Erasure{Revision: d.View.GetState().ErasureRevision}, DefaultNodeTimeout, runStep, func() time.Duration {
+	_, err = admin.RunErasure(admin.Erasure{Revision: getRequestedRevision(state)}, DefaultNodeTimeout, runStep, func() time.Duration {
 		task.Sleep(admin.ErasureInterval)
 		return task.Loop.GetTime()
 	})

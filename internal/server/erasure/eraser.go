@@ -35,7 +35,6 @@ type Eraser struct {
 	// last successful rewrite, which covered finishedDisk.
 	requested, finished nodeRequest
 	finishedDisk        domain.DiskID
-	preservedPaths      []string
 	// pendingStep is empty unless a rewrite is running.
 	pendingStep string
 }
@@ -43,10 +42,13 @@ type Eraser struct {
 // StartEraser registers the handler of a Driver's requests on loop.
 func StartEraser(loop *eventloop.Loop, view *cluster.View, host *rafthost.Host, replicas *replica.Service) {
 	e := &Eraser{loop: loop, view: view, host: host, replicas: replicas}
-	eventloop.Handle(loop, func(caller eventloop.Caller, request *nodeRequest) { loop.Reply(caller, e.handleRequest(*request)) })
+	eventloop.Handle(loop, func(caller eventloop.Caller, request *nodeRequest) {
+		received := *request
+		loop.StartTask(func(task *eventloop.Task) { loop.Reply(caller, e.handleRequest(task, received)) })
+	})
 }
 
-func (e *Eraser) handleRequest(request nodeRequest) *nodeReply {
+func (e *Eraser) handleRequest(task *eventloop.Task, request nodeRequest) *nodeReply {
 	if request.Barrier == 0 {
 		if err := e.checkDiscard(request); err != nil {
 			return &nodeReply{PendingStep: err.Error()}
@@ -54,7 +56,12 @@ func (e *Eraser) handleRequest(request nodeRequest) *nodeReply {
 		return &nodeReply{}
 	}
 	if e.hasFinished(request) {
-		return &nodeReply{PreservedPaths: e.preservedPaths}
+		// An operator may have deleted the preserved files since the rewrite.
+		_, preservedPaths, err := e.host.ListDataCopies(task)
+		if err != nil {
+			return &nodeReply{PendingStep: err.Error()}
+		}
+		return &nodeReply{PreservedPaths: preservedPaths}
 	}
 	e.requested = nodeRequest{
 		max(e.requested.Revision, request.Revision), max(e.requested.Barrier, request.Barrier), max(e.requested.CatalogVersion, request.CatalogVersion),
@@ -110,7 +117,7 @@ func (e *Eraser) runRewrites(task *eventloop.Task) {
 			continue
 		}
 		e.finished, e.finishedDisk = request, disk
-		e.loop.Logger.Info("erased the compacted values", "revision", request.Revision, "duration", e.loop.GetTime()-startTime, "preserved_paths", e.preservedPaths)
+		e.loop.Logger.Info("erased the compacted values", "revision", request.Revision, "duration", e.loop.GetTime()-startTime)
 	}
 	e.pendingStep = ""
 }
@@ -136,35 +143,27 @@ func (e *Eraser) rewriteFiles(task *eventloop.Task, request nodeRequest, disk do
 	return errDiskChanged
 }
 
-// rewriteDatabase repeats only the rewrite of shard, so that frequent moves do not undo the progress of the other replicas.
+// rewriteDatabase waits for disk space without undoing the progress of the other replicas.
 func (e *Eraser) rewriteDatabase(task *eventloop.Task, shard domain.ShardID) error {
 	for {
 		err := e.replicas.EraseDeletedValues(task, shard, func(step string) { e.pendingStep = fmt.Sprintf("shard %d: %s", shard, step) })
-		switch {
-		case errors.Is(err, engine.ErrNoSpace):
-			e.pendingStep = fmt.Sprintf("shard %d: waiting for disk space", shard)
-			task.Sleep(noSpaceDelay)
-		case errors.Is(err, replica.ErrSpanReleased):
-			e.pendingStep = fmt.Sprintf("shard %d: %v", shard, err)
-			task.Sleep(pollInterval)
-		default:
+		if !errors.Is(err, engine.ErrNoSpace) {
 			return err
 		}
+		e.pendingStep = fmt.Sprintf("shard %d: waiting for disk space", shard)
+		task.Sleep(noSpaceDelay)
 	}
 }
 
-// waitForTemporaryCopies returns once the copies that exist at its call are gone, and sets preservedPaths.
+// waitForTemporaryCopies returns once the copies that exist at its call are gone.
 func (e *Eraser) waitForTemporaryCopies(task *eventloop.Task) error {
-	awaitedPaths, preservedPaths, err := e.host.ListDataCopies(task)
+	awaitedPaths, _, err := e.host.ListDataCopies(task)
 	for err == nil && len(awaitedPaths) > 0 {
 		e.pendingStep = fmt.Sprintf("waiting for the deletion of %q", awaitedPaths[0])
 		task.Sleep(pollInterval)
 		var currentPaths []string
-		currentPaths, preservedPaths, err = e.host.ListDataCopies(task)
+		currentPaths, _, err = e.host.ListDataCopies(task)
 		awaitedPaths = slices.DeleteFunc(awaitedPaths, func(path string) bool { return !slices.Contains(currentPaths, path) })
-	}
-	if err == nil {
-		e.preservedPaths = preservedPaths
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 // nodeRequest asks a node whether its replicas have discarded their history below Revision or, with a Barrier, to rewrite its files.
 type nodeRequest struct {
+	// All nodes have discarded their history below the lower of these two. A gateway of v0.6.0 sends a new revision as Barrier.
 	Revision, Barrier domain.Revision
 	// CatalogVersion is the oldest view from which the node may take the list of its replicas.
 	CatalogVersion uint64

@@ -111,6 +111,7 @@ func (b *Batch) Commit() error {
 	previousSize := d.active.recordBytes
 	if len(b.deletedRanges) > 0 {
 		d.active.deleteRanges(newRangeSet(b.deletedRanges))
+		d.rangeDeletionCount.Add(1)
 	}
 	for reader := b.changes.Reader(); ; {
 		kind, key, value, ok, err := reader.Next()

@@ -43,6 +43,9 @@ type DB struct {
 	// compaction only after its start, so two parts could overlap and number their files in either order.
 	splitsCompactions bool
 
+	// rangeDeletionCount is the number of commits with a range deletion. It is raised under mutex.
+	rangeDeletionCount atomic.Uint64
+
 	// drainMutex is held during each write to stored, which keeps those writes in commit order. It is
 	// acquired before mutex.
 	drainMutex sync.Mutex

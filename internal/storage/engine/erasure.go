@@ -37,10 +37,12 @@ const lastLevel = len(pebble.Options{}.Levels) - 1
 // Pebble alone keeps them in the tables that no write overlaps, and in blob files that are mostly live.
 //
 // It changes no record and stores no progress. A range deletion during the erasure can replace a tombstone
-// before that reaches its record, so the caller must then repeat the erasure. One goroutine at a time may use it.
+// before that reaches its record, so the next step returns to stageFlush. One goroutine at a time may use it.
 type Erasure struct {
 	db    *DB
 	stage erasureStage
+	// rangeDeletionCount is that of db before the last stageFlush.
+	rangeDeletionCount uint64
 	// lastSequence is at or above Pebble's sequence number of each tombstone of an obsolete record.
 	lastSequence   pebble.SeqNum
 	lastFileNumber uint64
@@ -67,6 +69,10 @@ func (e *Erasure) Close() { e.db.jobs.setErasing(false) }
 func (e *Erasure) RunStep() (progress ErasureProgress, err error) {
 	d := e.db
 	defer d.writes.addWaiter(workFlush, workCompaction)()
+	if count := d.rangeDeletionCount.Load(); count != e.rangeDeletionCount {
+		d.jobs.setErasing(false)
+		*e = Erasure{db: d, rangeDeletionCount: count}
+	}
 	if e.awaitedJobs = d.jobs.filterRunningJobs(e.awaitedJobs); len(e.awaitedJobs) > 0 {
 		return ErasureProgress{IsWaiting: true}, nil
 	}

@@ -1,9 +1,6 @@
 package catalogstate
 
-// SelectErasureRevision sets State.ErasureRevision for an erasure of the values that the last Compact call covers.
-//
-// A compaction keeps the value that the write at exactly its revision has replaced, for that write's event. etcd does not.
-// So the erasure compacts one more revision, unless the last compaction is that of an erasure.
+// SelectErasureRevision sets State.ErasureRevision. Only gateways of v0.6.0 send it, and the logs of that release contain it.
 type SelectErasureRevision struct {
 	_ struct{} `since:"6"`
 }
