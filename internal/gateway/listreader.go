@@ -107,6 +107,9 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) error {
 	if r.snapshot = r.request.Revision; r.isSpeculative() {
 		return r.checkCompaction()
 	}
+	if err := r.resolveErasedSnapshot(task); err != nil {
+		return err
+	}
 	if r.snapshot > 0 && r.snapshot <= g.GetKnownRevision() && g.IsReady() {
 		// The pin is not in the future, so only the header needs the sequencer.
 		r.fetchHeaderRevision()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -53,17 +55,27 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 		}
 		return values
 	}
+	requireSecrets := func(t *testing.T, revision int64, valueSets ...map[string][]byte) {
+		response, err := client.Get(ctx, "/registry/secrets/", clientv3.WithPrefix(), clientv3.WithRev(revision))
+		require.NoError(t, err, "a read at the revision of the last Compact call")
+		expected, actual := map[string][]byte{}, map[string][]byte{}
+		for _, values := range valueSets {
+			maps.Copy(expected, values)
+		}
+		for _, keyValue := range response.Kvs {
+			actual[string(keyValue.Key)] = keyValue.Value
+		}
+		require.True(t, maps.EqualFunc(expected, actual, bytes.Equal), "the secrets at revision %d", revision)
+	}
 	require.NoError(t, runKshard("settings", "--min-retention", "0s"))
 	liveValues, oldValues := putValues("/registry/secrets/a/"), putValues("/registry/secrets/z/")
 	nodes[1].Stop(t) // It flushes the values to tables and blob files.
 	d.startNode(t, 2)
 	require.NoError(t, runKshard("split", "secrets", "--at", "m"))
 
-	t.Run("defragment after a move keeps the compaction revision, and rewrites the files once", func(t *testing.T) {
+	t.Run("defragment after a move, with the last write at the compaction revision", func(t *testing.T) {
 		newValues := putValues("/registry/secrets/z/")
-		putValues("/registry/configmaps/a/")
 		compactRevision := lastRevision
-		putValues("/registry/configmaps/a/")
 		_, err := client.Compact(ctx, compactRevision)
 		require.NoError(t, err)
 		require.NotEmpty(t, d.findFilesWithValues(t, oldValues))
@@ -74,9 +86,24 @@ func TestErasedValuesLeaveAllFiles(t *testing.T) {
 
 		_, err = client.Defragment(ctx, d.getClientAddress(2))
 		require.NoError(t, err)
-		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(compactRevision))
-		require.NoError(t, err, "Defragment has raised the compaction revision")
+		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(compactRevision+1))
+		require.NoError(t, err, "a second gateway has raised the compaction revision")
 		require.Equal(t, 1, strings.Count(nodes[0].ReadLog(t), "erased the compacted values"), "rewrites of node 1")
+		putValues("/registry/secrets/y/")
+		requireSecrets(t, compactRevision, liveValues, oldValues)
+		_, err = client.Get(ctx, "/registry/secrets/z/0", clientv3.WithRev(compactRevision-1))
+		require.ErrorIs(t, err, rpctypes.ErrCompacted)
+	})
+	t.Run("defragment with a write after the compaction revision", func(t *testing.T) {
+		retainedValues := putValues("/registry/secrets/y/")
+		response, err := client.Delete(ctx, "/registry/secrets/y/0")
+		require.NoError(t, err)
+		compactRevision := response.Header.Revision - 1
+		_, err = client.Compact(ctx, compactRevision)
+		require.NoError(t, err)
+		_, err = client.Defragment(ctx, d.getClientAddress(1))
+		require.NoError(t, err)
+		requireSecrets(t, compactRevision, liveValues, retainedValues, oldValues)
 	})
 	t.Run("a dead node is named", func(t *testing.T) {
 		nodes[2].Kill()

@@ -147,7 +147,7 @@ type State struct {
 	IngestRevision domain.Revision `json:"ingest_revision,omitempty"`
 	// ImportedRevision is the source's last revision if the last ingest kept the source's history, or zero.
 	ImportedRevision domain.Revision `json:"imported_revision,omitempty" since:"3"`
-	// ErasureRevision is the compaction revision of the last erasure that a gateway of v0.6.0 has started for a Defragment call.
+	// ErasureRevision is the last revision that a Defragment call has compacted beyond that of a Compact call.
 	ErasureRevision domain.Revision `json:"erasure_revision,omitempty" since:"6"`
 	// RequestedCompactRevision is the highest revision of a client's Compact call. CompactRevision
 	// follows it with the delay Settings.MinRetention.

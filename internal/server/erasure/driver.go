@@ -30,6 +30,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -45,11 +46,15 @@ const (
 	partialBarrier domain.Revision = 1
 )
 
+var errIngesting = errors.New("no history is compacted during a restore or an import; repeat the command afterward")
+
 // Driver is a gateway's side of an erasure.
 type Driver struct {
 	View      *cluster.View
 	Catalog   *catalog.Client
 	Sequencer *sequencer.Client
+	// IsUnchangedAt is that of gateway.Gateway.
+	IsUnchangedAt func(task *eventloop.Task, span keyspace.Span, revision domain.Revision) (bool, error)
 
 	// The remaining fields belong to EraseCompactedValues. A run is active while the two counts differ.
 	startedCount, finishedCount int
@@ -101,7 +106,7 @@ func (d *Driver) RunStep(task *eventloop.Task, erasure admin.Erasure) (progress 
 // describeCompactionDelay returns why the compaction has not reached revision. It returns an error if only an operator can end that wait.
 func describeCompactionDelay(state *cluster.State, revision domain.Revision, now time.Time) (string, error) {
 	if state.IsIngesting {
-		return "", errors.New("no history is compacted during a restore or an import; repeat the command afterward")
+		return "", errIngesting
 	}
 	step := fmt.Sprintf("waiting until revision %d is older than min_retention, %v", revision, state.Settings.MinRetention)
 	for _, backup := range state.ContinuousBackups {
@@ -118,7 +123,7 @@ func describeCompactionDelay(state *cluster.State, revision domain.Revision, now
 	return step, nil
 }
 
-// EraseCompactedValues runs a whole erasure for the last Compact call, and compacts nothing more. Concurrent callers share the next run.
+// EraseCompactedValues runs a whole erasure for the last Compact call. Concurrent callers share the next run.
 func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
 	for runNumber := d.startedCount + 1; d.finishedCount < runNumber; {
 		if d.startedCount > d.finishedCount {
@@ -134,16 +139,35 @@ func (d *Driver) EraseCompactedValues(task *eventloop.Task) error {
 }
 
 func (d *Driver) runErasure(task *eventloop.Task) error {
-	state, err := d.fetchState(task)
-	if err = cmp.Or(err, requireVersion(task)); err != nil || getRequestedRevision(state) == 0 {
+	revision, err := d.selectRevision(task)
+	if err != nil || revision == 0 {
 		return err
 	}
 	runStep := func(erasure admin.Erasure) (admin.ErasureProgress, error) { return d.RunStep(task, erasure) }
-	_, err = admin.RunErasure(admin.Erasure{Revision: getRequestedRevision(state)}, DefaultNodeTimeout, runStep, func() time.Duration {
+	_, err = admin.RunErasure(admin.Erasure{Revision: revision}, DefaultNodeTimeout, runStep, func() time.Duration {
 		task.Sleep(admin.ErasureInterval)
 		return task.Loop.GetTime()
 	})
 	return err
+}
+
+// selectRevision returns the revision of the last Compact call, or zero. It returns the next one if that has no write, which also
+// erases the value that the write at the requested revision has replaced. Gateways still serve reads at the requested revision.
+func (d *Driver) selectRevision(task *eventloop.Task) (domain.Revision, error) {
+	state, err := d.fetchState(task)
+	revision := getRequestedRevision(state)
+	if err = cmp.Or(err, requireVersion(task)); err != nil || revision == 0 || revision == state.ErasureRevision {
+		return revision, err
+	} else if state.IsIngesting {
+		return 0, errIngesting
+	}
+	d.allocateRevision(task) // The next revision has then been issued.
+	if isUnchanged, err := d.IsUnchangedAt(task, keyspace.Span{}, revision+1); err != nil || !isUnchanged {
+		return revision, err
+	}
+	// After a concurrent Compact call this selects a higher revision. That call then covers revision+1.
+	_, err = d.Catalog.Execute(task, catalogstate.SelectErasureRevision{})
+	return revision + 1, err
 }
 
 func requireVersion(task *eventloop.Task) error {

@@ -145,7 +145,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, FetchRevisionPromptly: n.Sequencer.ReadPromptly,
 			Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
-		n.Erasure = &erasure.Driver{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer}
+		n.Erasure = &erasure.Driver{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer, IsUnchangedAt: n.Gateway.IsUnchangedAt}
 		n.Deleter = rangedelete.NewDeleter(loop, n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)
 	}
 	isGateway := n.Gateway != nil

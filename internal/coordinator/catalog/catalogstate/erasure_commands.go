@@ -1,6 +1,7 @@
 package catalogstate
 
-// SelectErasureRevision sets State.ErasureRevision. Only gateways of v0.6.0 send it, and the logs of that release contain it.
+// SelectErasureRevision sets State.ErasureRevision to the revision after that of the last Compact call, unless that
+// call was an erasure's. The sender has checked that this revision has no write, unless it runs v0.6.0.
 type SelectErasureRevision struct {
 	_ struct{} `since:"6"`
 }

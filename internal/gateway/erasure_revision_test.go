@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+)
+
+func (c *simulatedCluster) runTask(body func(*eventloop.Task) error) {
+	_, err := callGateway(c, func(done func(struct{}, error)) {
+		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) { done(struct{}{}, body(task)) })
+	})
+	require.NoError(c.t, err)
+}
+
+// writeAllShards returns the revision of the last write.
+func (c *simulatedCluster) writeAllShards() (revision domain.Revision) {
+	for index := range namespaceCount {
+		revision = c.write(getNamespaceSpan(index).Start+"key", wire.MutationPut)
+	}
+	return revision
+}
+
+func TestDefragmentKeepsTheCompactionRevisionReadable(t *testing.T) {
+	c := startCluster(t, 1, 3, gateway.Options{})
+	for _, hasNextWrite := range []bool{false, true} {
+		revision := c.writeAllShards()
+		if hasNextWrite {
+			revision--
+		}
+		require.NoError(t, c.compact(revision))
+		c.runTask(c.components.Erasure.EraseCompactedValues)
+		require.Equal(t, hasNextWrite, c.components.View.GetState().CompactRevision == revision)
+		c.writeAllShards()
+
+		request := gateway.ListRequest{Span: typeSpan, Revision: revision, Limit: 3}
+		result, err := c.list(request)
+		require.NoError(t, err)
+		c.checkList(request, result)
+		_, err = c.list(gateway.ListRequest{Span: typeSpan, Revision: revision - 1})
+		require.ErrorIs(t, err, gateway.ErrCompacted)
+	}
+}
+
+// v0.6.0 compacts the next revision whether or not that has a write.
+func TestReadBeforeAnErasureRevisionWithAWriteExpires(t *testing.T) {
+	c := startCluster(t, 1, 3, gateway.Options{})
+	revision := c.writeAllShards() - 1
+	require.NoError(t, c.compact(revision))
+	c.runTask(func(task *eventloop.Task) error {
+		_, err := c.components.Catalog.Execute(task, catalogstate.SelectErasureRevision{})
+		return err
+	})
+	require.NoError(t, c.compact(revision+1))
+	c.RunFor(time.Second)
+	_, err := c.list(gateway.ListRequest{Span: typeSpan, Revision: revision})
+	require.ErrorIs(t, err, gateway.ErrCompacted)
+}
