@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -79,6 +80,18 @@ func TestImportWaitsWhileEtcdRefusesWrites(t *testing.T) {
 	waitForOutput(t, running.Process, "waiting until etcd accepts writes")
 	setAlarm(t, endpoint, pb.AlarmRequest_DEACTIVATE)
 	require.Zero(t, running.WaitForExit(t))
+}
+
+func TestImportWithoutAQuietPeriodCutsOverFromAFullEtcd(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	source := harness.NewClient(t, []string{endpoint})
+	putValue(t, source, eventKey, "event", clientv3.WithLease(grantLease(t, source, 3600)))
+	setAlarm(t, endpoint, pb.AlarmRequest_ACTIVATE)
+	cluster.RequireSubcommand(t, "import", "--source-endpoints", endpoint, "--quiet-period=0")
+	_, err := source.Delete(harness.NewContext(t), eventKey)
+	require.ErrorIs(t, err, rpctypes.ErrCorrupt)
+	require.Equal(t, listObjects(t, source, 0), listObjects(t, harness.NewClient(t, cluster.Endpoints), 0))
 }
 
 // Both histories have the same keys and revisions, so only a comparison of the values finds the difference.

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,16 @@ func TestImportKeepsHistoryAtSkippedRevisionsAfterItsMoves(t *testing.T) {
 	require.Zero(t, running.WaitForExit(t))
 	response := <-harness.NewClient(t, cluster.Endpoints).Watch(harness.NewContext(t), eventKey, clientv3.WithRev(revision))
 	knownissue.ExpectFailure(t, response.Err(), "has been compacted")
+}
+
+func TestEtcdRefusesWritesAfterAnImportAndADisarm(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	cluster.RequireSubcommand(t, "import", "--source-endpoints", endpoint, "--quiet-period=0")
+	disarmAlarms(t, endpoint)
+	var violation error
+	if _, err := harness.NewClient(t, []string{endpoint}).Put(harness.NewContext(t), eventKey, "late"); err == nil {
+		violation = errors.New("etcd has acknowledged a write that kshard lacks")
+	}
+	knownissue.ExpectFailure(t, violation, "a write that kshard lacks")
 }

@@ -29,7 +29,7 @@ func TestCallsAvoidFailingEndpoints(t *testing.T) {
 		{1, nil, []string{"a", "b"}},
 		{1, errOtherCluster, []string{"a", "b"}},
 	} {
-		monitor.recordProbe(probe.index, nil, 2, time.Now().Add(-exclusionDelay), probe.err)
+		monitor.recordProbe(probe.index, nil, probeResult{term: 2}, time.Now().Add(-exclusionDelay), probe.err)
 		require.Equal(t, probe.expected, selected, "step %d", step)
 	}
 }

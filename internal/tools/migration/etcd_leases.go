@@ -61,7 +61,7 @@ func (e *Etcd) addDeadlines(ctx context.Context, versions []domain.KeyValue) err
 // readCurrentExpiries returns the expiries of leases according to the current leader. e must have one endpoint. If that
 // member has committed an entry in the same term before and after its answers, they came from the leader of that term.
 func (e *Etcd) readCurrentExpiries(ctx context.Context, leases map[int64]bool) (map[int64]expiryBounds, error) {
-	firstTerm, err := e.probeWrites(ctx)
+	first, err := e.probeWrites(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -83,9 +83,9 @@ func (e *Etcd) readCurrentExpiries(ctx context.Context, leases map[int64]bool) (
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	lastTerm, err := e.probeWrites(ctx)
-	if err == nil && lastTerm != firstTerm {
-		err = fmt.Errorf("etcd's term changed from %d to %d", firstTerm, lastTerm)
+	last, err := e.probeWrites(ctx)
+	if err == nil && last.term != first.term {
+		err = fmt.Errorf("etcd's term changed from %d to %d", first.term, last.term)
 	}
 	return expiries, err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/tools/etcdclient"
@@ -19,9 +20,18 @@ const (
 	maxProbeGap = 3 * time.Second
 )
 
-// probeWrites returns etcd's term if it accepts writes, or would without the fences of imports. A list of the alarms passes through the Raft log like
-// a write, but changes nothing. A read would also succeed with a stalled disk or an exceeded quota.
-func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
+// probeResult describes an etcd that commits entries.
+type probeResult struct {
+	term uint64
+	// exceedsQuota is true if its NOSPACE alarm refuses puts.
+	exceedsQuota bool
+}
+
+func isQuotaAlarm(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }
+
+// probeWrites succeeds if etcd accepts writes, or would without its quota and the fences of imports. A list of the alarms
+// passes through the Raft log like a write, but changes nothing. A read would also succeed with a stalled disk.
+func (e *Etcd) probeWrites(ctx context.Context) (result probeResult, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeGap)
 	defer cancel()
 	response, err := e.client.AlarmList(ctx)
@@ -33,14 +43,16 @@ func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
 	}
 	switch {
 	case err != nil:
-		return 0, fmt.Errorf("list the alarms at %q: %w", e.client.Endpoints(), err)
+		return result, fmt.Errorf("list the alarms at %q: %w", e.client.Endpoints(), err)
 	case response.Header.ClusterId != e.clusterID:
-		return 0, fmt.Errorf("%q %w %x, expected %x", e.client.Endpoints(), errOtherCluster, response.Header.ClusterId, e.clusterID)
+		return result, fmt.Errorf("%q %w %x, expected %x", e.client.Endpoints(), errOtherCluster, response.Header.ClusterId, e.clusterID)
 	}
-	if alarms := slices.DeleteFunc(response.Alarms, isFence); len(alarms) > 0 {
-		return 0, fmt.Errorf("etcd has the alarm %v; see `etcdctl alarm`", alarms[0].Alarm)
+	for _, alarm := range response.Alarms {
+		if !isFence(alarm) && !isQuotaAlarm(alarm) {
+			return result, fmt.Errorf("etcd has the alarm %v; see `etcdctl alarm`", alarm.Alarm)
+		}
 	}
-	return response.Header.RaftTerm, nil
+	return probeResult{response.Header.RaftTerm, slices.ContainsFunc(response.Alarms, isQuotaAlarm)}, nil
 }
 
 // errOtherCluster is the middle of a message of probeWrites.
@@ -48,21 +60,21 @@ var errOtherCluster = errors.New("belongs to cluster")
 
 // etcdAvailability summarizes the probes of all members.
 type etcdAvailability struct {
-	// Some member accepted writes from writableTime through probeTime.
+	// Some member accepted writes from writableTime through probeTime, unless the last probe found that etcd exceeds its quota.
 	writableTime, probeTime time.Time
-	term                    uint64
+	probeResult
 	// member answered the probe that started at probeTime.
 	member *Etcd
 }
 
-func (a *etcdAvailability) recordSuccess(member *Etcd, term uint64, startTime, endTime time.Time) {
+func (a *etcdAvailability) recordSuccess(member *Etcd, result probeResult, startTime, endTime time.Time) {
 	if startTime.Before(a.probeTime) {
 		return
 	}
-	if endTime.Sub(a.probeTime) > maxProbeGap {
+	if endTime.Sub(a.probeTime) > maxProbeGap || a.exceedsQuota {
 		a.writableTime = endTime
 	}
-	a.member, a.term, a.probeTime = member, term, startTime
+	a.member, a.probeResult, a.probeTime = member, result, startTime
 }
 
 func (a *etcdAvailability) isAvailable() bool {
@@ -115,12 +127,12 @@ func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) 
 	defer member.Close()
 	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
 		startTime := time.Now()
-		term, err := member.probeWrites(ctx)
-		m.recordProbe(index, member, term, startTime, err)
+		result, err := member.probeWrites(ctx)
+		m.recordProbe(index, member, result, startTime, err)
 	}
 }
 
-func (m *etcdMonitor) recordProbe(index int, member *Etcd, term uint64, startTime time.Time, err error) {
+func (m *etcdMonitor) recordProbe(index int, member *Etcd, result probeResult, startTime time.Time, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	defer m.selectEndpoints(time.Now())
@@ -130,7 +142,7 @@ func (m *etcdMonitor) recordProbe(index int, member *Etcd, term uint64, startTim
 		}
 		return
 	}
-	m.availability.recordSuccess(member, term, startTime, time.Now())
+	m.availability.recordSuccess(member, result, startTime, time.Now())
 	delete(m.failureTimes, index)
 }
 

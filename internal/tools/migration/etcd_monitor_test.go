@@ -51,7 +51,7 @@ func TestOutageRestartsQuietPeriod(t *testing.T) {
 		{1, 2, 0}, {2, 2, 0}, {3, 3, 0}, {23, 3, 23}, {24, 4, 23}, {1000, 4, 1000},
 	} {
 		probeTime := startTime.Add(time.Duration(probe.second) * time.Second)
-		availability.recordSuccess(nil, probe.term, probeTime, probeTime)
+		availability.recordSuccess(nil, probeResult{term: probe.term}, probeTime, probeTime)
 		require.Equal(t, time.Duration(probe.expectedSecond)*time.Second, availability.writableTime.Sub(startTime))
 	}
 }

@@ -96,6 +96,8 @@ func ImportEtcd(ctx context.Context, c *clusterclient.Cluster, source *Etcd, opt
 		return paging.Result{}, err
 	} else if slices.ContainsFunc(response.Alarms, isFence) {
 		reporter.ReportMessage("%v", errEarlierFence)
+	} else if options.QuietPeriod > 0 && slices.ContainsFunc(response.Alarms, isQuotaAlarm) {
+		reporter.ReportMessage("warning: the cut-over will wait, because %s", quotaAdvice)
 	}
 	hasNamespaces, namespacePrefix := false, c.State.KeyPrefix+kubecheck.NamespaceType
 	checkScan := newEtcdScan(source.client.GetRange, c.State.KeyPrefix, true)

@@ -13,6 +13,9 @@ import (
 // errCutoverDelayed starts the message of each condition that postpones the cut-over.
 var errCutoverDelayed = errors.New("waiting")
 
+const quotaAdvice = "etcd has the alarm NOSPACE, under which a running API server cannot be detected; " +
+	"free space and run `etcdctl alarm disarm`, or stop every API server and run the import with --quiet-period 0"
+
 // sourceVersion changes whenever a comparison of the target with the source becomes outdated.
 type sourceVersion struct {
 	writeRevision   domain.Revision
@@ -126,6 +129,8 @@ func (i *importer) checkQuietPeriod(period time.Duration) error {
 	case !availability.isAvailable():
 		return fmt.Errorf("%w until etcd accepts writes, without which a running API server cannot be detected: %w",
 			errCutoverDelayed, cmp.Or(i.monitor.getProbeErrors(), context.DeadlineExceeded))
+	case period > 0 && availability.exceedsQuota:
+		return fmt.Errorf("%w until etcd accepts writes: %s", errCutoverDelayed, quotaAdvice)
 	case availability.probeTime.Sub(i.writeTime) < period:
 		return i.newActiveWriterError()
 	case period > 0 && availability.probeTime.Sub(availability.writableTime) < period:

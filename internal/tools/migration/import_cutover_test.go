@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -28,6 +29,15 @@ type idleMember struct {
 	clientv3.Lease
 	clientv3.Maintenance
 	leaseEnd atomic.Pointer[time.Time]
+	// acceptsDeletes imitates etcd 3.5 once a NOSPACE alarm has followed the fence.
+	acceptsDeletes bool
+}
+
+func (m *idleMember) Delete(context.Context, string, ...clientv3.OpOption) (*clientv3.DeleteResponse, error) {
+	if m.acceptsDeletes {
+		return &clientv3.DeleteResponse{}, nil
+	}
+	return nil, rpctypes.ErrCorrupt
 }
 
 func (*idleMember) Get(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error) {
@@ -56,7 +66,7 @@ func runCutover(t *testing.T, onFirstCorrection func(*idleMember, *etcdMonitor))
 	member.setTTL(time.Hour)
 	source := &Etcd{client: etcdclient.Client{Client: &clientv3.Client{KV: member, Lease: member, Maintenance: member}}}
 	// A probeTime in the future stands for a quiet period that has passed.
-	monitor := &etcdMonitor{availability: etcdAvailability{member: source, term: 2, probeTime: time.Now().Add(time.Hour)}}
+	monitor := &etcdMonitor{availability: etcdAvailability{member: source, probeResult: probeResult{term: 2}, probeTime: time.Now().Add(time.Hour)}}
 	i := &importer{fence: fenceActive, source: source, monitor: monitor, reporter: testLogReporter{t: t}, leasedKeys: map[string]leasedKey{"key": {lease: 7}}}
 	var lastCorrection atomic.Pointer[domain.KeyValue]
 	state := cluster.State{ClusterID: 1, FormatVersion: codec.Version5, Routing: keyspace.Table{{Shard: 1}}}
@@ -99,6 +109,14 @@ func TestCutoverSendsATTLAgainThatMayHaveArrivedLate(t *testing.T) {
 		time.Sleep(deadlineTolerance + time.Millisecond) // Any longer delay has the same result.
 	})
 	require.Greater(t, correction.Version, int64(1))
+}
+
+func TestFenceThatIsListedButAcceptsDeletesFailsTheImport(t *testing.T) {
+	member := &idleMember{}
+	i := &importer{source: &Etcd{client: etcdclient.Client{Client: &clientv3.Client{KV: member, Maintenance: member}}}}
+	require.NoError(t, i.verifyFence(t.Context()))
+	member.acceptsDeletes = true
+	require.ErrorContains(t, i.verifyFence(t.Context()), "accepts deletes despite the alarm")
 }
 
 func TestPermanentlySlowCorrectionsFailTheImportUnlessAccepted(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -41,6 +42,8 @@ const (
 const (
 	// fenceMarker is the upper half of the alarm's member ID, "kshd" in ASCII. The lower half is the ingest's nonce.
 	fenceMarker = 0x6b736864
+	// fenceProbeKey is written by no client.
+	fenceProbeKey = "\x00kshard-fence-probe"
 	// fenceRemovalTimeout bounds the wait of a command that has already failed or been interrupted.
 	fenceRemovalTimeout = 20 * time.Second
 
@@ -139,6 +142,10 @@ func (i *importer) verifyFence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	refusesDeletes, err := i.source.probeFence(ctx)
+	if err != nil {
+		return err
+	}
 	current, err := i.readSourceRevision(ctx)
 	switch {
 	case err != nil:
@@ -147,8 +154,21 @@ func (i *importer) verifyFence(ctx context.Context) error {
 		return fmt.Errorf("another client disarmed the alarm, and revision %d was then written to etcd; stop that client and every API server, and import into an empty cluster", current)
 	case !slices.ContainsFunc(response.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.MemberID == getFenceID(i.ingest.ID) }):
 		return errors.New("another client disarmed the alarm, so etcd accepts writes that kshard would lack")
+	case !refusesDeletes:
+		return errors.New("etcd accepts deletes despite the alarm, as its releases before 3.6 do after a change of their NOSPACE alarm; restart each member to restore the fence")
 	}
 	return nil
+}
+
+// probeFence reports whether the CORRUPT alarm refuses the deletion of a key that does not exist.
+func (e *Etcd) probeFence(ctx context.Context) (isRefused bool, err error) {
+	_, err = etcdclient.RetryCall(ctx, func(ctx context.Context) (*clientv3.DeleteResponse, error) {
+		return e.client.Delete(ctx, fenceProbeKey)
+	})
+	if errors.Is(err, rpctypes.ErrCorrupt) {
+		return true, nil
+	}
+	return false, err
 }
 
 // releaseSource follows a failure of the import. It returns a sentence that states whether the source accepts writes.

@@ -75,7 +75,7 @@ func TestStalledWatchMovesToAWorkingMember(t *testing.T) {
 		return len(versions)
 	}
 	i.openWatch(t.Context())
-	monitor.recordProbe(stalled.Load().index, nil, 0, time.Now().Add(-exclusionDelay), context.DeadlineExceeded)
+	monitor.recordProbe(stalled.Load().index, nil, probeResult{}, time.Now().Add(-exclusionDelay), context.DeadlineExceeded)
 	generation := source.watchGeneration.Load()
 	for range 3 {
 		require.Zero(t, receiveAfterSilence())
