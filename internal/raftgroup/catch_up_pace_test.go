@@ -92,6 +92,24 @@ func TestFollowerWithABacklogIsTheLastToLead(t *testing.T) {
 	}
 }
 
+func TestWinnerWithABacklogPassesItsLeadershipOn(t *testing.T) {
+	const entryBytes = 8
+	c := startCluster(t, 3, rafthost.Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	lagging, current := followers[0], followers[1]
+	setApplyPace(lagging, new(raftgroup.ApplyPaceSuspended))
+	c.proposeEntries(leader, 8*time.Second, entryBytes)
+	// The backlog takes 20 s, and only its replica has the last entry, so that the other follower cannot win.
+	lagging.Loop.Tuning.Replication.BatchBytes, lagging.MinDiskDelay, lagging.MaxDiskDelay = entryBytes, 10*time.Millisecond, 10*time.Millisecond
+	c.isolateNode(current)
+	c.proposeEntries(leader, 10*busyTickInterval, entryBytes)
+	c.isolateNode(leader)
+	c.waitUntil("the replica with the backlog wins", func() bool { return lagging.getGroup().IsRaftLeader() })
+	c.RunFor(time.Second)
+	require.True(t, current.isLeader())
+	require.True(t, lagging.getGroup().IsCatchingUp())
+}
+
 func TestSuspendedFollowerAppliesItsBacklogOnceItLeads(t *testing.T) {
 	c := startCluster(t, 3, rafthost.Options{})
 	leader, followers := c.waitForLeader(c.nodes)

@@ -120,6 +120,7 @@ func (g *Group) handleTick() {
 		if !g.isLeader && g.applier.cannotApply() { // The controller moves only a leadership that has begun.
 			g.transferrer.transferLeadership(0)
 		}
+		g.transferrer.transferIfCatchingUp()
 		g.scheduleReady()
 	}
 	g.peers.recordAppliedIndex()

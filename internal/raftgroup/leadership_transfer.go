@@ -16,6 +16,10 @@ import (
 // entries it loses, and the group elects another leader.
 const transferAcknowledgementTimeout = 300 * time.Millisecond
 
+// maxBacklogTickCount is how long an elected replica may apply a backlog before it passes its leadership on. It also separates
+// the transfers among replicas that all have a backlog, which they report only from format version 7.
+const maxBacklogTickCount = 4
+
 // leadershipTransferrer passes the leadership of one group to another voter.
 type leadershipTransferrer struct {
 	loop   *eventloop.Loop
@@ -25,6 +29,33 @@ type leadershipTransferrer struct {
 
 	// wasDrained records that drainLeadership has started a transfer.
 	wasDrained bool
+	// The replica has been the elected leader of backlogTerm with a backlog for backlogTickCount ticks.
+	backlogTerm      uint64
+	backlogTickCount int
+}
+
+// transferIfCatchingUp runs in each tick of an elected leader, which serves only once it has applied all earlier entries.
+// A replica with a backlog cannot decline an election, because its log may be the only complete one.
+func (t *leadershipTransferrer) transferIfCatchingUp() {
+	if t.core.isLeader || !t.core.IsCatchingUp() {
+		return
+	}
+	if t.backlogTerm != t.core.GetTerm() {
+		t.backlogTerm, t.backlogTickCount = t.core.GetTerm(), 0
+	}
+	if t.backlogTickCount++; t.backlogTickCount < maxBacklogTickCount {
+		return
+	}
+	var successors []domain.NodeID
+	t.core.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if replica := domain.ReplicaID(id); replica != t.core.ID && kind == raft.ProgressTypePeer && t.peers.isCaughtUp(replica, &progress) &&
+			progress.Match >= t.core.hardState.GetCommit() && !t.peers.getPeer(replica).isCatchingUp {
+			successors = append(successors, replica.GetNode())
+		}
+	})
+	if len(successors) > 0 { // A fixed order could alternate between two replicas with a backlog.
+		t.transferLeadership(successors[t.loop.Random.IntN(len(successors))])
+	}
 }
 
 // drainLeadership starts a transfer if the replica leads, and reports whether the group has yet to get its next leader.
