@@ -215,11 +215,26 @@ func TestLastGatewayWithdrawsOnlyAfterAnotherHasReturned(t *testing.T) {
 	})
 }
 
+// A client may list no other gateway than the one that was cut off.
+func TestGatewayReturnsInTimeAfterEachCut(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		targetNode := c.gateways[0]
+		for cutCount := 1; cutCount <= 6; cutCount++ {
+			undo := c.network.partitionMachines(c.gateways[:1], excludeMachines(c.machines, targetNode))
+			task.Sleep(withdrawalTimeout)
+			assert.True(t, isWithdrawn(targetNode), "cut %d", cutCount)
+			undo()
+			assert.True(t, c.pollUntil(task, 8*time.Second, func() bool { return !isWithdrawn(targetNode) }), "cut %d", cutCount)
+			task.Sleep(20 * time.Second)
+		}
+	})
+}
+
 func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		targetNode := c.gateways[0]
 		becomesReadyAfterCrash := func() bool {
-			const uptime = 8 * time.Second
+			const uptime = 4 * time.Second
 			c.crashMachines(targetNode)
 			c.restartMachines(targetNode)
 			crashTime := c.world.GetTime() + uptime
@@ -227,8 +242,9 @@ func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
 			return c.pollUntil(task, uptime, func() bool { return targetNode.process.CheckReadiness() == nil })
 		}
 		for crashCount := 1; crashCount <= 8; crashCount++ {
-			assert.Equal(t, crashCount <= 5, becomesReadyAfterCrash(), "crash %d", crashCount)
+			assert.Equal(t, crashCount <= 4, becomesReadyAfterCrash(), "crash %d", crashCount)
 		}
+		assert.True(t, c.pollUntil(task, 3*time.Second, func() bool { return targetNode.process.CheckReadiness() == nil }), "after the crash loop")
 		c.crashMachines(c.gateways[1:]...)
 		assert.True(t, becomesReadyAfterCrash(), "the last gateway")
 		c.restartMachines(c.gateways[1:]...)

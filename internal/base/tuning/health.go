@@ -12,7 +12,7 @@ type Health struct {
 	// MaxPenaltyDelay bounds how long a link that has failed repeatedly stays relayed, and how long a node that has
 	// lost leaderships repeatedly receives none.
 	MaxPenaltyDelay time.Duration
-	// MaxWithdrawalDelay bounds how long a gateway that has withdrawn repeatedly refuses clients after its recovery.
+	// MaxWithdrawalDelay bounds how long a gateway that has withdrawn repeatedly refuses clients while it is still almost too slow.
 	MaxWithdrawalDelay time.Duration
 }
 

@@ -32,8 +32,9 @@ const (
 	// proves nothing: an idle gateway measures them too rarely to notice a short one.
 	attributionDelay = 2*queryInterval + tickInterval
 	flappingCount    = 4
-	// After flappingCount crashes, a gateway starts withdrawn for minStartDelay. Each further crash doubles that.
-	minStartDelay = 5 * time.Second
+	// maxReturnDelay bounds how long a gateway without any sign of a fault refuses clients: after its last half stall, or at
+	// its start after flappingCount crashes. A client may list none of the healthy gateways, and must not stall for 10 s.
+	maxReturnDelay = 5 * time.Second
 	// A gateway does not call itself healthy for stallLifetime after even half a stall. Its statement that it is
 	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
 	stallLifetime  = time.Minute
@@ -68,6 +69,8 @@ type Withdrawal struct {
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
 	attributionEnd, unhealthyEnd time.Duration
+	// returnTime is maxReturnDelay after the last half stall. From then on, penalty does not keep the gateway withdrawn.
+	returnTime time.Duration
 	// sequencerStallEnd is attributionEnd without the stalls of shards alone.
 	sequencerStallEnd time.Duration
 	// lateTime is when a late link last caused a check of the sequencer.
@@ -94,7 +97,7 @@ func (w *Withdrawal) Start(monitor *Monitor, listGateways func() []domain.NodeID
 // adoptNodePenalty keeps a gateway in a crash loop withdrawn at its start, until it finds that no other is healthy.
 func (w *Withdrawal) adoptNodePenalty(failureCount int) {
 	if now := w.loop.GetTime(); failureCount >= flappingCount && len(w.listGateways()) > 0 {
-		delay := min(minStartDelay<<min(failureCount-flappingCount, 8), w.loop.Tuning.Health.MaxWithdrawalDelay)
+		delay := min(maxReturnDelay, w.loop.Tuning.Health.MaxWithdrawalDelay)
 		w.startEnd, w.healthyEnd = now+delay, now+answerLifetime
 		w.runTick()
 	}
@@ -129,7 +132,7 @@ func (w *Withdrawal) runTick() {
 	hasStalledAlone := now < w.attributionEnd && w.penalty.IsFailing && hasHealthyPeer ||
 		now < min(w.sequencerStallEnd, w.healthyEnd-healthLifetime+attributionDelay)
 	w.penalty = w.penalty.Update(now, cannotServe || hasStalledAlone, backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
-	isPenalized := hasHealthyPeer && (w.penalty.IsActive || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
+	isPenalized := hasHealthyPeer && (w.penalty.IsActive && now < w.returnTime || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
 	isPenalized = isPenalized || (hasHealthyPeer && now < w.startEnd)
 	if w.isWithdrawn == (cannotServe || isPenalized) {
 		return
@@ -137,7 +140,7 @@ func (w *Withdrawal) runTick() {
 	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn && now < w.startEnd {
 		w.loop.Logger.Warn("gateway has crashed repeatedly and accepts no clients yet", "return_delay", w.startEnd-now)
 	} else if w.isWithdrawn {
-		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
+		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "max_return_delay", w.penalty.Delay)
 	} else {
 		w.betterEnd, w.startEnd = 0, 0
 		w.loop.Logger.Info("gateway accepts clients again")
@@ -172,7 +175,7 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 		}
 	}
 	if isSuspect || w.monitor.sequencer.GetWaitTime() >= slow.maxHealthyLatency/2 {
-		w.unhealthyEnd = w.loop.GetTime() + stallLifetime
+		w.unhealthyEnd, w.returnTime = w.loop.GetTime()+stallLifetime, w.loop.GetTime()+maxReturnDelay
 	}
 	w.currentScore = slowScore + unreachableScore
 	if w.currentScore >= w.peakScore || w.loop.GetTime() >= w.peakEnd {
