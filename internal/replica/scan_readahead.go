@@ -202,6 +202,13 @@ func (b *listBuffer) startScan(length int64) bool {
 
 func (b *listBuffer) finishScan(scan *wire.ScanRequest, reply wire.ShardReply) {
 	scanned, isScanned := reply.(*wire.ScanReply)
+	if reply.GetHeader().Status == wire.StatusBusy {
+		// A second wait in the queue would outlast the gateway's timeout, and the page would be read for nobody.
+		for _, request := range b.requests {
+			request.done(newRefusal(wire.StatusBusy), func() {})
+		}
+		b.requests = nil
+	}
 	if b.isClosed || !isScanned {
 		b.close()
 		return

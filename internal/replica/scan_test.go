@@ -83,6 +83,16 @@ func TestLaterPagesOfAListAreReadAhead(t *testing.T) {
 	}
 }
 
+func TestPageGetsTheRefusalOfItsBuffersScan(t *testing.T) {
+	c := startCluster(t)
+	request, follower := prepareList(c), c.followers[0]
+	follower.service.scans.freeSlots = 0
+	c.Schedule(maxScanWait+100*time.Millisecond, func() { follower.Run(follower.service.scans.releaseSlot) })
+	require.Equal(t, wire.StatusBusy, c.callNode(follower, &request).GetHeader().Status)
+	require.Empty(t, follower.service.listBuffers)
+	require.Len(t, c.readPage(request).KeyValues, 3)
+}
+
 func TestReplyHasTheSizeOfAPageThatWasReadAhead(t *testing.T) {
 	c := startCluster(t)
 	c.followers[0].Loop.Tuning.Lists.InitialSegmentKeyCount = 1
