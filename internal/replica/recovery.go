@@ -31,6 +31,7 @@ func (o *ownership) listStoredSpans() (spans []keyspace.Span) {
 func (r *replica) handleSurvivorRequest(caller eventloop.Caller, _ *wire.SurvivorRequest) {
 	reply := &wire.SurvivorReply{Log: r.group.DescribeLog(), LastRevision: r.state.LastRevision, Spans: r.state.listStoredSpans()}
 	r.readInBackground(func() error {
+		reply.DiskBytes = r.db.GetDiskUsage()
 		live, err := r.store.Scan(&wire.ScanRequest{Revision: cluster.MaxRevision, WithCount: true})
 		if err == nil {
 			reply.KeyCount = live.Count

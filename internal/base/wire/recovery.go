@@ -49,6 +49,8 @@ type SurvivorReply struct {
 	LastRevision domain.Revision
 	KeyCount     int64
 	Spans        []keyspace.Span
+	// DiskBytes is the size of the replica's database. It is zero before format version 7.
+	DiskBytes int64
 }
 
 // Code implements codec.Coder.
@@ -61,6 +63,9 @@ func (m *SurvivorReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.LastRevision)
 	codec.CodeInt(c, &m.KeyCount)
 	codec.CodeList(c, &m.Spans, func(span *keyspace.Span, c *codec.Codec) { c.CodeSpan(span) })
+	if c.HasVersion(codec.Version7) {
+		codec.CodeInt(c, &m.DiskBytes)
+	}
 }
 
 // GetKind implements Message.

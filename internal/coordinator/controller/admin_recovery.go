@@ -149,6 +149,11 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 		}
 	}
 	if !request.IsEmpty || request.IsRestoring {
+		// A controller that has started since the shard lost its leader has no size from that leader.
+		usage := &c.Groups.ObserveShard(shard.ID).Usage
+		for _, survivor := range survivors {
+			usage.DiskBytes = max(usage.DiskBytes, survivor.DiskBytes)
+		}
 		hosts = c.omitSmallHosts(state, shard, hosts, survivorIDs)
 	}
 	var err error

@@ -11,7 +11,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // stopReplicaNodes returns the nodes of shard.
@@ -93,7 +92,7 @@ func TestRecoverySelectsNodesOnWhichTheShardFits(t *testing.T) {
 }
 
 func TestNewControllerSelectsNodesOnWhichALostShardFits(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRecoveryAvoidsSmallNodes(t, true), "lack the space")
+	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, true))
 }
 
 func checkRecoveryAvoidsSmallNodes(t *testing.T, shouldRestartCoordinators bool) error {
