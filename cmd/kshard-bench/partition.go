@@ -12,7 +12,7 @@ import (
 )
 
 func newPartitionCommand() *cobra.Command {
-	o, partCount, allowsLeaseSplit := newOptions(), 0, false
+	o, partCount, allowsUnsafeSplit := newOptions(), 0, false
 	command := &cobra.Command{
 		Use:     "partition --parts N",
 		Short:   "Print the keys that cut the dataset into ranges of equal expected load",
@@ -31,15 +31,20 @@ func newPartitionCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if leases := (keyspace.Layout{Prefix: keyspace.ParsePrefix(config.Dataset.Prefix)}).GetLeaseSpan(); !allowsLeaseSplit && slices.ContainsFunc(boundaries, leases.IsDividedAt) {
-				boundaries = append(slices.DeleteFunc(boundaries, leases.IsDividedAt), leases.Start, leases.End)
-				slices.Sort(boundaries)
+			layout := keyspace.Layout{Prefix: keyspace.ParsePrefix(config.Dataset.Prefix)}
+			for index, boundary := range boundaries {
+				if divided, isFound := layout.FindDividedType(boundary); isFound && !allowsUnsafeSplit {
+					boundaries[index] = divided.Start
+					boundaries = append(boundaries, divided.End)
+				}
 			}
+			slices.Sort(boundaries)
+			boundaries = slices.Compact(boundaries)
 			return o.output.printResult(command, boundaries, strings.Join(boundaries, "\n")+"\n")
 		},
 	}
 	command.Flags().IntVar(&partCount, "parts", 0, "number of ranges (required)")
-	command.Flags().BoolVar(&allowsLeaseSplit, "allow-lease-split", false, "also cut the leases, for the same flag of kshard split")
+	command.Flags().BoolVar(&allowsUnsafeSplit, "allow-unsafe-split", false, "also cut leases and the other indivisible types, for the same flag of kshard split")
 	o.addDatasetFlags(command)
 	return command
 }

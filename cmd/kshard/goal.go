@@ -40,9 +40,9 @@ func addTargetFlags(command *cobra.Command) func(name string) admin.Target {
 	return func(name string) admin.Target { return admin.Target{Name: name, Namespace: *namespace} }
 }
 
-// addLeaseSplitFlag adds the override of every subcommand that changes placement rules.
-func addLeaseSplitFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("allow-lease-split", false, "divide the leases, although the loss of one of their shards can then remove all endpoints from Services")
+// addUnsafeSplitFlag adds the override of every subcommand that changes placement rules.
+func addUnsafeSplitFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("allow-unsafe-split", false, "divide leases, RBAC objects, Services or another type of which Kubernetes must miss no change")
 }
 
 // runToGoal submits a command, waits for its goal, and prints the result.

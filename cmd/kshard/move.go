@@ -22,14 +22,14 @@ this command is interrupted. It leaves a pin rule, so the balancer does not undo
   kshard move /registry/example.com/sandboxes --to 2 --no-wait`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, buildTarget, allowsLeaseSplit := addGoalFlags(command), addTargetFlags(command), addLeaseSplitFlag(command)
+	flags, buildTarget, allowsUnsafeSplit := addGoalFlags(command), addTargetFlags(command), addUnsafeSplitFlag(command)
 	destination := command.Flags().String("to", "", "ID of the destination shard (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("--to", *destination)
 		if err != nil {
 			return err
 		}
-		return flags.runToGoal(command, admin.MethodMove, admin.MoveRequest{Target: buildTarget(arguments[0]), To: shards[0], AllowsLeaseSplit: *allowsLeaseSplit})
+		return flags.runToGoal(command, admin.MethodMove, admin.MoveRequest{Target: buildTarget(arguments[0]), To: shards[0], AllowsUnsafeSplit: *allowsUnsafeSplit})
 	}
 	return command
 }

@@ -42,14 +42,14 @@ func newRulePinCommand(kind, description string) *cobra.Command {
 		Example: "  kshard rule " + kind + " events --shards 5,6",
 		Args:    cobra.ExactArgs(1),
 	}
-	flags, buildTarget, allowsLeaseSplit := addGoalFlags(command), addTargetFlags(command), addLeaseSplitFlag(command)
+	flags, buildTarget, allowsUnsafeSplit := addGoalFlags(command), addTargetFlags(command), addUnsafeSplitFlag(command)
 	shardTexts := command.Flags().StringSlice("shards", nil, "IDs of the shards (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[domain.ShardID]("--shards", *shardTexts...)
 		if err != nil {
 			return err
 		}
-		request := admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: kind, Shards: shards, AllowsLeaseSplit: *allowsLeaseSplit}
+		request := admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: kind, Shards: shards, AllowsUnsafeSplit: *allowsUnsafeSplit}
 		return flags.runToGoal(command, admin.MethodSetRule, request)
 	}
 	return command
@@ -63,10 +63,10 @@ func newRuleSpreadCommand() *cobra.Command {
 		Example: "  kshard rule spread pods --over 8",
 		Args:    cobra.ExactArgs(1),
 	}
-	flags, buildTarget, allowsLeaseSplit := addGoalFlags(command), addTargetFlags(command), addLeaseSplitFlag(command)
+	flags, buildTarget, allowsUnsafeSplit := addGoalFlags(command), addTargetFlags(command), addUnsafeSplitFlag(command)
 	shardCount := command.Flags().Int("over", 0, "number of shards (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request := admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: admin.RuleSpread, ShardCount: *shardCount, AllowsLeaseSplit: *allowsLeaseSplit}
+		request := admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: admin.RuleSpread, ShardCount: *shardCount, AllowsUnsafeSplit: *allowsUnsafeSplit}
 		return flags.runToGoal(command, admin.MethodSetRule, request)
 	}
 	return command
@@ -81,13 +81,13 @@ func newRuleClearCommand() *cobra.Command {
   kshard rule clear --all`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	connection, buildTarget, allowsLeaseSplit := addConnectionFlags(command), addTargetFlags(command), addLeaseSplitFlag(command)
+	connection, buildTarget, allowsUnsafeSplit := addConnectionFlags(command), addTargetFlags(command), addUnsafeSplitFlag(command)
 	clearsAll := command.Flags().Bool("all", false, "remove every rule")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *clearsAll == (len(arguments) == 1) {
 			return errors.New("pass either PREFIX or --all")
 		}
-		request := admin.ClearRulesRequest{AllowsLeaseSplit: *allowsLeaseSplit}
+		request := admin.ClearRulesRequest{AllowsUnsafeSplit: *allowsUnsafeSplit}
 		if !*clearsAll {
 			request.Target = new(buildTarget(arguments[0]))
 		}

@@ -64,9 +64,9 @@ func injectAllowedStop(s *simulation, task *eventloop.Task) bool {
 		}
 		shards := s.getState().Shards
 		status := fetchStatus(s, task)
-		// runOperator divides the leases, which matters only to kube-controller-manager.
+		// runOperator divides the leases, which matters only to Kubernetes.
 		isRelevant := func(problem admin.Problem) bool {
-			return !strings.Contains(problem.Description, clusterstatus.LeaseSplitRisk)
+			return !strings.Contains(problem.Description, clusterstatus.UnsafeSplitRisk)
 		}
 		return status != nil && !slices.ContainsFunc(status.Problems, isRelevant) &&
 			slices.EqualFunc(shards, s.getState().Shards, func(a, b cluster.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }) &&

@@ -101,13 +101,13 @@ def measure_load(options: argparse.Namespace, bench_arguments: list[str], nodes:
     endpoints = [f"127.0.0.1:{FIRST_CLIENT_PORT + index}" for index in range(options.gateways)]
     all_endpoints = f"--endpoints={','.join(endpoints)}"
     prefix = f"/registry/{options.wide_type}/" if options.wide_type else "/registry/"
-    partition_command = build_bench_command("partition", "--parts", 16 * options.shards, "--allow-lease-split")
+    partition_command = build_bench_command("partition", "--parts", 16 * options.shards, "--allow-unsafe-split")
     keys = subprocess.check_output(partition_command, text=True).split()
     keys = [key for key in keys if key.startswith(prefix)]
     keys = [keys[index * (len(keys) + 1) // options.shards - 1] for index in range(1, options.shards)]
     if options.wide_type:
         bench_arguments = [*bench_arguments, "--types", options.wide_type, "--fan-out"]
-    split_arguments = ["split", prefix, "--at-key", ",".join(keys), "--allow-lease-split", "--endpoints", endpoints[0]]
+    split_arguments = ["split", prefix, "--at-key", ",".join(keys), "--allow-unsafe-split", "--endpoints", endpoints[0]]
     subprocess.run([options.bin_directory / "kshard", *split_arguments], check=True, stdout=subprocess.DEVNULL)
     subprocess.run(build_bench_command("load", all_endpoints), check=True, capture_output=True)
     command = build_bench_command(

@@ -168,9 +168,9 @@ class Machine:
         """Divide the keys by expected load."""
         shard_count = len(self.get_status()["shards"])
         part_count = min(PARTS_PER_SHARD, max(MAX_PART_COUNT // shard_count, 1)) * shard_count
-        flags = [f"--objects={self.arguments.objects}", f"--parts={part_count}", "--allow-lease-split"]
+        flags = [f"--objects={self.arguments.objects}", f"--parts={part_count}", "--allow-unsafe-split"]
         keys = subprocess.check_output([self.arguments.kshard_bench, "partition", *flags], text=True).split()
-        self.run_admin_command("split", "/registry", f"--at-key={','.join(keys)}", "--allow-lease-split")
+        self.run_admin_command("split", "/registry", f"--at-key={','.join(keys)}", "--allow-unsafe-split")
 
     def start_machine(self) -> int:
         """Start the nodes and the monitor, unless they run."""
@@ -240,7 +240,7 @@ class Machine:
         for name in MOVED_TYPES:
             start = time.monotonic()
             self.run_admin_command("rule", "pin", name, f"--shards={','.join(map(str, shard_ids))}", "--no-wait")
-            self.run_admin_command("split", name, f"--parts={shard_count}", "--allow-lease-split")
+            self.run_admin_command("split", name, f"--parts={shard_count}", "--allow-unsafe-split")
             owners = next(item["shards"] for item in self.get_status()["types"] if item["name"] == name)
             print(
                 f"moved {name} to {owners} of the new shards {shard_ids} in {time.monotonic() - start:.0f} s",

@@ -29,8 +29,8 @@ func TestPlacementRules(t *testing.T) {
 	f.requireFailure("add a shard or clear a rule first", "shard", "remove", 4)
 
 	f.runCommand("move", "leases", "--to", 4)
-	f.requireFailure("would divide the leases", "move", "leases", "--namespace", "kube-node-lease", "--to", 3)
-	f.runCommand("move", "leases", "--namespace", "kube-node-lease", "--to", 3, "--allow-lease-split")
+	f.requireFailure("would divide the type leases", "move", "leases", "--namespace", "kube-node-lease", "--to", 3)
+	f.runCommand("move", "leases", "--namespace", "kube-node-lease", "--to", 3, "--allow-unsafe-split")
 	require.Equal(t, []domain.ShardID{4, 3, 4}, f.listOwners("leases"))
 
 	f.Restart(t)

@@ -59,16 +59,16 @@ type SplitRequest struct {
 	AtKeys []string `json:"at_keys,omitempty"`
 	// Parts is the number of parts of about equal size.
 	Parts int `json:"parts,omitempty"`
-	// AllowsLeaseSplit accepts rules that divide the leases.
-	AllowsLeaseSplit bool `json:"allows_lease_split,omitempty"`
+	// AllowsUnsafeSplit accepts rules that divide an indivisible type.
+	AllowsUnsafeSplit bool `json:"allows_unsafe_split,omitempty"`
 }
 
 // MoveRequest moves Target to one shard.
 type MoveRequest struct {
 	Target Target         `json:"target"`
 	To     domain.ShardID `json:"to"`
-	// AllowsLeaseSplit accepts rules that divide the leases.
-	AllowsLeaseSplit bool `json:"allows_lease_split,omitempty"`
+	// AllowsUnsafeSplit accepts rules that divide an indivisible type.
+	AllowsUnsafeSplit bool `json:"allows_unsafe_split,omitempty"`
 }
 
 // CancelRequest stops unfinished work. Exactly one field is set.
@@ -124,15 +124,15 @@ type SetRuleRequest struct {
 	Shards []domain.ShardID `json:"shards,omitempty"`
 	// ShardCount belongs to RuleSpread.
 	ShardCount int `json:"shard_count,omitempty"`
-	// AllowsLeaseSplit accepts rules that divide the leases.
-	AllowsLeaseSplit bool `json:"allows_lease_split,omitempty"`
+	// AllowsUnsafeSplit accepts rules that divide an indivisible type.
+	AllowsUnsafeSplit bool `json:"allows_unsafe_split,omitempty"`
 }
 
 // ClearRulesRequest removes the rules inside Target, or all rules if Target is nil.
 type ClearRulesRequest struct {
 	Target *Target `json:"target,omitempty"`
-	// AllowsLeaseSplit accepts rules that divide the leases.
-	AllowsLeaseSplit bool `json:"allows_lease_split,omitempty"`
+	// AllowsUnsafeSplit accepts rules that divide an indivisible type.
+	AllowsUnsafeSplit bool `json:"allows_unsafe_split,omitempty"`
 }
 
 // Rule is a constraint on placement.

@@ -69,11 +69,6 @@ func (l Layout) FindSpanScope(span Span) Scope {
 	return scope
 }
 
-// GetLeaseSpan returns the keys of all Lease objects, which belong on one shard. A watch of them stalls while any of
-// their shards is down. If kube-controller-manager can renew its own Lease meanwhile, it stays the leader, sees
-// no heartbeat of any node, and removes all endpoints from all Services.
-func (l Layout) GetLeaseSpan() Span { return NewPrefixSpan(l.Prefix + "/leases/") }
-
 // GetTypeName returns the type of key without Prefix and slashes around it, such as "pods" or
 // "example.com/sandboxes". It is empty for a key that belongs to no type.
 func (l Layout) GetTypeName(key string) string {

@@ -46,11 +46,6 @@ func (s Span) IsDividedAt(boundary string) bool {
 	return boundary != s.Start && s.ContainsKey(boundary)
 }
 
-// IsDividedBy reports whether other contains some keys of the span, but not all.
-func (s Span) IsDividedBy(other Span) bool {
-	return s.IsDividedAt(other.Start) || s.IsDividedAt(other.End)
-}
-
 // ContainsSpan reports whether every key of other is in the span.
 func (s Span) ContainsSpan(other Span) bool {
 	return other.Start >= s.Start && (s.End == "" || (other.End != "" && other.End <= s.End))

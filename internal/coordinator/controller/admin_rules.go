@@ -15,7 +15,7 @@ import (
 )
 
 func (c *adminController) moveTarget(task *eventloop.Task, request admin.MoveRequest) (admin.Goal, error) {
-	return c.setRule(task, admin.SetRuleRequest{Target: request.Target, Kind: admin.RulePin, Shards: []domain.ShardID{request.To}, AllowsLeaseSplit: request.AllowsLeaseSplit})
+	return c.setRule(task, admin.SetRuleRequest{Target: request.Target, Kind: admin.RulePin, Shards: []domain.ShardID{request.To}, AllowsUnsafeSplit: request.AllowsUnsafeSplit})
 }
 
 func (c *adminController) setRule(task *eventloop.Task, request admin.SetRuleRequest) (admin.Goal, error) {
@@ -40,7 +40,7 @@ func (c *adminController) setRule(task *eventloop.Task, request admin.SetRuleReq
 	default:
 		return admin.Goal{}, fmt.Errorf("unknown rule kind %q", request.Kind)
 	}
-	return c.replaceRules(task, request.Target, catalogstate.ReplaceRules{Span: span, Rules: []cluster.PlacementRule{rule}}, request.AllowsLeaseSplit)
+	return c.replaceRules(task, request.Target, catalogstate.ReplaceRules{Span: span, Rules: []cluster.PlacementRule{rule}}, request.AllowsUnsafeSplit)
 }
 
 // listOtherRules returns the rules that stay when those inside span are replaced.
@@ -56,29 +56,33 @@ func (c *adminController) listEmptyTargetWarnings(task *eventloop.Task, target a
 	return []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
 }
 
-// previewRules returns the state after command. Unless allowsLeaseSplit is set, it refuses a command that divides
-// the leases or places a part of them. Rules that divide them already do not prevent commands on other keys.
-func previewRules(previous *cluster.State, command catalogstate.ReplaceRules, allowsLeaseSplit bool) (*cluster.State, error) {
+// previewRules returns the state after command. Unless allowsUnsafeSplit is set, it refuses a command that divides an
+// indivisible type or places a part of one. Rules that divide a type already do not prevent commands on other keys.
+func previewRules(previous *cluster.State, command catalogstate.ReplaceRules, allowsUnsafeSplit bool) (*cluster.State, error) {
 	state, _, err := catalogstate.ApplyCommand(previous, command)
-	leases := previous.GetLayout().GetLeaseSpan()
-	if err != nil || allowsLeaseSplit || !clusterstatus.ConvertRules(state.Rules).DividesSpan(leases) {
+	if err != nil || allowsUnsafeSplit {
 		return state, err
 	}
-	if (len(command.Rules) > 0 && command.Span.Overlaps(leases)) || !clusterstatus.ConvertRules(previous.Rules).DividesSpan(leases) {
-		return nil, fmt.Errorf("this command would divide the leases, %v: %s; place all of them together, or pass --allow-lease-split", leases, clusterstatus.LeaseSplitRisk)
+	layout := state.GetLayout()
+	wasDivided, isDivided := clusterstatus.ConvertRules(previous.Rules).FindDividedTypes(layout), clusterstatus.ConvertRules(state.Rules).FindDividedTypes(layout)
+	for _, span := range layout.ListIndivisibleSpans() {
+		if isDivided[span] && (!wasDivided[span] || (len(command.Rules) > 0 && command.Span.Overlaps(span))) {
+			return nil, fmt.Errorf("this command would divide the type %s: %s; place the whole type, or pass --allow-unsafe-split",
+				admin.GetResourceName(layout.GetTypeName(span.Start)), clusterstatus.UnsafeSplitRisk)
+		}
 	}
 	return state, nil
 }
 
 // replaceRules executes command, whose span is that of target. The goal ends with warnings.
-func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, command catalogstate.ReplaceRules, allowsLeaseSplit bool, warnings ...string) (admin.Goal, error) {
+func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, command catalogstate.ReplaceRules, allowsUnsafeSplit bool, warnings ...string) (admin.Goal, error) {
 	span := command.Span
 	goal := admin.Goal{Warnings: c.listEmptyTargetWarnings(task, target, span)}
 	c.planLock.Acquire(task)
 	defer c.planLock.Release()
 	previous := c.View.GetState()
 	// The goal comes from this state, since the view lacks rules if a receipt answers command after a cancellation.
-	state, err := previewRules(previous, command, allowsLeaseSplit)
+	state, err := previewRules(previous, command, allowsUnsafeSplit)
 	if err != nil {
 		return admin.Goal{}, err
 	}
@@ -106,7 +110,7 @@ func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRu
 	c.planLock.Acquire(task)
 	defer c.planLock.Release()
 	state, command := c.View.GetState(), catalogstate.ReplaceRules{Span: span}
-	if _, err = previewRules(state, command, request.AllowsLeaseSplit); err != nil {
+	if _, err = previewRules(state, command, request.AllowsUnsafeSplit); err != nil {
 		return nil, err
 	}
 	for _, rule := range clusterstatus.DescribeRules(state) {

@@ -51,7 +51,7 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	if len(rules) > len(shards) {
 		warnings = append(warnings, fmt.Sprintf("%d parts share %d available shards; `kshard shard add` creates more", len(rules), len(shards)))
 	}
-	return c.replaceRules(task, request.Target, catalogstate.ReplaceRules{Span: span, Rules: rules}, request.AllowsLeaseSplit, warnings...)
+	return c.replaceRules(task, request.Target, catalogstate.ReplaceRules{Span: span, Rules: rules}, request.AllowsUnsafeSplit, warnings...)
 }
 
 // findParentRule returns the shards to which the operator has confined all of span, by reservations or by pins
@@ -97,7 +97,9 @@ func (c *adminController) selectBoundaries(task *eventloop.Task, span keyspace.S
 		}
 		var boundaries []string
 		layout := c.View.GetState().GetLayout()
-		task.RunInBackground(func() { boundaries = profile.DivideEvenly(layout, span.Start, request.Parts, request.AllowsLeaseSplit) })
+		task.RunInBackground(func() {
+			boundaries = profile.DivideEvenly(layout, span.Start, request.Parts, request.AllowsUnsafeSplit)
+		})
 		return boundaries, nil
 	}
 	if request.Parts != 0 || boundaryCount >= maxExplicitPartCount {

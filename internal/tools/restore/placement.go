@@ -49,7 +49,7 @@ func (p *sizeProfile) addObject(key string, valueLength int) {
 	if scope.Namespace == "" || scope.Namespace != p.lastNamespace {
 		boundary, threshold = cmp.Or(scope.Namespace, key), minSegmentBytes
 	}
-	if current.segments[len(current.segments)-1].byteCount >= threshold && utf8.ValidString(boundary) && !p.layout.GetLeaseSpan().ContainsKey(key) {
+	if current.segments[len(current.segments)-1].byteCount >= threshold && utf8.ValidString(boundary) && !p.layout.DividesType(key) {
 		current.segments = append(current.segments, segment{start: boundary})
 	}
 	size := int64(valueLength + paging.ObjectOverheadBytes)
@@ -59,7 +59,7 @@ func (p *sizeProfile) addObject(key string, valueLength int) {
 }
 
 // planRoutes returns the moves that give each shard of an empty cluster about the same size. It
-// splits a type only if it exceeds a shard's share, never splits the leases, and leaves the spans and
+// splits a type only if it exceeds a shard's share, never splits an indivisible one, and leaves the spans and
 // the reserved shards of the operator's rules alone.
 func (p *sizeProfile) planRoutes(state *cluster.State) (routes []keyspace.Route) {
 	shards := state.ListGeneralShards(state.Rules)

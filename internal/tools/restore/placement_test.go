@@ -60,5 +60,5 @@ func TestPlanKeepsTheLeasesOnOneShard(t *testing.T) {
 	for _, route := range sizes.planRoutes(state) {
 		routing = routing.Assign(route.Span, route.Shard)
 	}
-	require.Len(t, routing.Partition(sizes.layout.GetLeaseSpan()), 1)
+	require.Len(t, routing.Partition(keyspace.NewPrefixSpan("/registry/leases/")), 1)
 }

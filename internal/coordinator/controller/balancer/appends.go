@@ -29,7 +29,7 @@ func (p *planner) redirectAppends() {
 		}
 		span, isFound := p.findAppendedSpan(segment.Span)
 		// After a redirection, the segment still ends with new keys, but the load has left it.
-		if !isFound || p.separatesLeases(span) || slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Reason == bulkLoadReason && move.Start == span.End }) {
+		if !isFound || p.separatesType(span) || slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Reason == bulkLoadReason && move.Start == span.End }) {
 			continue
 		}
 		for _, destination := range p.selectDestinations(query, keyspace.Route{Span: span, Shard: segment.Shard}) {

@@ -59,13 +59,13 @@ const maxPartError = 0.4
 
 // DivideEvenly returns the partCount-1 ascending keys that divide the keys under prefix into parts
 // of about equal stored size. It prefers namespace boundaries. Where the profile has too few keys,
-// it divides the alphabet of Kubernetes names instead. Unless allowsLeaseSplit is set, the leases count as one key.
-func (p Profile) DivideEvenly(layout keyspace.Layout, prefix string, partCount int, allowsLeaseSplit bool) []string {
+// it divides the alphabet of Kubernetes names instead. Unless allowsUnsafeSplit is set, an indivisible type counts as one key.
+func (p Profile) DivideEvenly(layout keyspace.Layout, prefix string, partCount int, allowsUnsafeSplit bool) []string {
 	span := keyspace.NewPrefixSpan(prefix)
 	coarse, fine := p.listBoundaries(layout, span, byNamespace), p.listBoundaries(layout, span, byKey)
-	if leases := layout.GetLeaseSpan(); !allowsLeaseSplit {
-		dividesLeases := func(b boundary) bool { return b.key != span.Start && b.key != span.End && leases.IsDividedAt(b.key) }
-		coarse, fine = slices.DeleteFunc(coarse, dividesLeases), slices.DeleteFunc(fine, dividesLeases)
+	if !allowsUnsafeSplit {
+		isUnsafe := func(b boundary) bool { return span.IsDividedAt(b.key) && layout.DividesType(b.key) }
+		coarse, fine = slices.DeleteFunc(coarse, isUnsafe), slices.DeleteFunc(fine, isUnsafe)
 	}
 	if len(fine)-1 < partCount {
 		return divideAlphabet(prefix, partCount)

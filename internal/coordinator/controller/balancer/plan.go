@@ -3,11 +3,11 @@
 //
 // Even shards are not a goal: keys move only for a rule or for a measured limit. A plan has six stages,
 // in order of priority. Enforcement moves spans that violate a placement rule or sit on a draining shard.
-// Joining returns the leases to one shard. Redirection passes a bulk load on to emptier nodes. Shedding relieves
+// Joining returns an indivisible type to one shard. Redirection passes a bulk load on to emptier nodes. Shedding relieves
 // shards that are low on disk space. Relief takes load from a node or a log that is near its limit. Merging returns
 // emptied parts of a type to their neighbors. A shard takes part in at most one move at a time.
 //
-// No stage divides the leases, unless a rule requires that.
+// No stage divides an indivisible type, unless a rule requires that.
 //
 // The package owns no state, so any goroutine may call it.
 package balancer
@@ -95,11 +95,10 @@ type planner struct {
 	separatedSegments []keyspace.Route
 	separateSpans     []keyspace.Span
 	ownedTypes        map[domain.ShardID]typeSet
-	// leases is the span of that type. The operator has divided it if hasLeaseSplitRule is set.
-	leases            keyspace.Span
-	hasLeaseSplitRule bool
-	reserved          map[domain.ShardID]bool
-	loads             map[domain.ShardID]Load
+	// isDividedByRule is the result of Rules.FindDividedTypes.
+	isDividedByRule map[keyspace.Span]bool
+	reserved        map[domain.ShardID]bool
+	loads           map[domain.ShardID]Load
 	// isFree marks the available shards that are in no active or planned move.
 	isFree map[domain.ShardID]bool
 	shards map[domain.ShardID]Shard
@@ -127,7 +126,7 @@ func PlanWithShortages(input Input) (moves []Move, lacksSpace map[domain.ShardID
 		for _, shard := range input.Shards {
 			p.isFree[shard.ID] = p.isFree[shard.ID] && !shard.IsExempt
 		}
-		p.joinLeases()
+		p.joinDividedTypes()
 		p.redirectAppends()
 		p.shedData()
 		p.relieveBottlenecks()
@@ -140,8 +139,7 @@ func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[domain.ShardID]Load{}, isFree: map[domain.ShardID]bool{}}
 	p.shards, p.nodeLoads, p.isMoving = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}, map[domain.NodeID]bool{}
 	p.separateSpans, p.ownedTypes, p.isUnsettled = listSeparateSpans(input.Layout), map[domain.ShardID]typeSet{}, map[domain.NodeID]bool{}
-	p.leases = input.Layout.GetLeaseSpan()
-	p.hasLeaseSplitRule = input.Rules.DividesSpan(p.leases)
+	p.isDividedByRule = input.Rules.FindDividedTypes(input.Layout)
 	for _, shard := range input.Shards {
 		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
 	}
@@ -211,7 +209,7 @@ func (p *planner) mergeEmptySpans() {
 	for index, segment := range p.segments {
 		typePrefix := p.Layout.FindSpanScope(segment.Span).Type
 		load := p.Profile.GetLoad(segment.Span)
-		if typePrefix == "" || !p.isFree[segment.Shard] || load[Keys] > 0 || load[Requests] > 0 || p.separatesLeases(segment.Span) ||
+		if typePrefix == "" || !p.isFree[segment.Shard] || load[Keys] > 0 || load[Requests] > 0 || p.separatesType(segment.Span) ||
 			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Overlaps(segment.Span) }) {
 			continue
 		}

@@ -49,14 +49,6 @@ func (r Rules) FindPin(key string) *Pin {
 	return &r.Pins[index]
 }
 
-// DividesSpan reports whether a rule covers only a part of span, or spreads exactly span over several shards.
-func (r Rules) DividesSpan(span keyspace.Span) bool {
-	return slices.ContainsFunc(r.Pins, func(pin Pin) bool { return span.IsDividedBy(pin.Span) }) ||
-		slices.ContainsFunc(r.Spreads, func(spread Spread) bool {
-			return span.IsDividedBy(spread.Span) || (spread.Span == span && spread.ShardCount > 1)
-		})
-}
-
 func (r Rules) isAllowed(key string, shard domain.ShardID, reserved map[domain.ShardID]bool) bool {
 	if pin := r.FindPin(key); pin != nil {
 		return slices.Contains(pin.Shards, shard)

@@ -58,7 +58,7 @@ func (p *planner) addBestMove(query moveQuery) {
 					relief := min(load[query.dimension], destination.amount*destination.amount/load[query.dimension])
 					score := relief * factor * destination.scoreFactor / (1 + p.getCopyBytes(segment.Shard, load)/copyCostBytes)
 					if load[query.dimension] >= query.minAmount && score > bestScore && query.isUseful(move, load) &&
-						p.keepsSpread(span, destination.ID) && !p.separatesLeases(span) && !p.reversesRecentMove(move) && !p.HasLoadEnded(move) {
+						p.keepsSpread(span, destination.ID) && !p.separatesType(span) && !p.reversesRecentMove(move) && !p.HasLoadEnded(move) {
 						bestMove, bestScore = move, score
 					}
 				})

@@ -10,7 +10,7 @@ import (
 // listSeparateSpans returns the spans of events and leases. They take most of the writes of every large
 // Kubernetes cluster, so each keeps shards of its own where there are enough.
 func listSeparateSpans(layout keyspace.Layout) []keyspace.Span {
-	return []keyspace.Span{keyspace.NewPrefixSpan(layout.Prefix + "/events/"), layout.GetLeaseSpan()}
+	return []keyspace.Span{keyspace.NewPrefixSpan(layout.Prefix + "/events/"), keyspace.NewPrefixSpan(layout.Prefix + "/leases/")}
 }
 
 // typeSet has one bit for each of listSeparateSpans, and one for all other keys.

@@ -77,7 +77,7 @@ func (r *Reporter) listProblems(state *cluster.State, types []admin.Type) []admi
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)
 	risks = append(risks, listZoneProblems(state)...)
-	risks = append(risks, listLeaseProblems(state)...)
+	risks = append(risks, listDivisionProblems(state)...)
 	risks = append(risks, r.listPrefixProblems(state)...)
 	risks = append(risks, r.listWatchProblems(state)...)
 	return append(outages, risks...)

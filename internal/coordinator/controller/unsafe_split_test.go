@@ -15,7 +15,7 @@ var (
 	nodeLeases = admin.Target{Name: "leases", Namespace: "kube-node-lease"}
 )
 
-func TestCommandsThatDivideTheLeasesAreRefused(t *testing.T) {
+func TestCommandsThatDivideAnIndivisibleTypeAreRefused(t *testing.T) {
 	c := startCluster(t, 4, 3)
 	c.waitForGoal(c.submitCommand(admin.MethodSetRule, admin.SetRuleRequest{Target: allLeases, Kind: admin.RuleReserve, Shards: []domain.ShardID{2, 3}}))
 	expectedRules := c.GetStatus().Rules
@@ -28,11 +28,13 @@ func TestCommandsThatDivideTheLeasesAreRefused(t *testing.T) {
 		{admin.MethodSplit, admin.SplitRequest{Target: allLeases, At: []string{"team-a"}}},
 		{admin.MethodSplit, admin.SplitRequest{Target: admin.Target{Name: "/registry"}, AtKeys: []string{"/registry/leases/kube-system/"}}},
 		{admin.MethodMove, admin.MoveRequest{Target: nodeLeases, To: 4}},
+		{admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: "rolebindings.rbac.authorization.k8s.io", Namespace: "team-a"}, To: 4}},
+		{admin.MethodSplit, admin.SplitRequest{Target: admin.Target{Name: "services"}, Parts: 2}},
 		{admin.MethodSetRule, admin.SetRuleRequest{Target: nodeLeases, Kind: admin.RuleReserve, Shards: []domain.ShardID{4}}},
 		{admin.MethodSetRule, admin.SetRuleRequest{Target: allLeases, Kind: admin.RuleSpread, ShardCount: 2}},
 		{admin.MethodClearRules, admin.ClearRulesRequest{Target: &nodeLeases}},
 	} {
-		require.ErrorContains(t, c.callAdmin(call.method, call.request, nil), "--allow-lease-split", "%s %+v", call.method, call.request)
+		require.ErrorContains(t, c.callAdmin(call.method, call.request, nil), "--allow-unsafe-split", "%s %+v", call.method, call.request)
 	}
 	require.Equal(t, expectedRules, c.GetStatus().Rules)
 }
@@ -45,8 +47,8 @@ func TestDividedLeasesAreReportedUntilTheyAreJoined(t *testing.T) {
 		method  string
 		request any
 	}{{admin.MethodMove, admin.MoveRequest{Target: allLeases, To: 3}}, {admin.MethodClearRules, admin.ClearRulesRequest{}}} {
-		c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: nodeLeases, To: 4, AllowsLeaseSplit: true}))
-		require.Contains(t, fmt.Sprint(c.GetStatus().Problems), "the leases are divided among shards [3 4]")
+		c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: nodeLeases, To: 4, AllowsUnsafeSplit: true}))
+		require.Contains(t, fmt.Sprint(c.GetStatus().Problems), "the type leases is divided among shards [3 4]")
 		c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 		require.NoError(t, c.callAdmin(call.method, call.request, nil))
 		c.waitUntilHealthy()

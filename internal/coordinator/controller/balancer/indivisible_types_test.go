@@ -55,11 +55,13 @@ func TestNoStageDividesTheLeases(t *testing.T) {
 	}
 }
 
-func TestLeasesStayOnOneShardAboveItsLimit(t *testing.T) {
-	m := newSmallModel(12, "leases", 600<<20)
-	m.logCapacity = 10_000
-	m.runUniformWrites(2*time.Minute, "leases", 20_000)
-	require.Zero(t, m.countMoves(), "%v", m)
+func TestIndivisibleTypeStaysOnOneShardAboveItsLimit(t *testing.T) {
+	for _, typeName := range []string{"leases", "rolebindings", "services/specs"} {
+		m := newSmallModel(12, typeName, 600<<20)
+		m.logCapacity = 10_000
+		m.runUniformWrites(2*time.Minute, typeName, 20_000)
+		require.Zero(t, m.countMoves(), "%v", m)
+	}
 }
 
 func TestSpreadRuleDividesTheLeases(t *testing.T) {
@@ -103,9 +105,9 @@ func TestDivideEvenlyCountsTheLeasesAsOneKey(t *testing.T) {
 	for index := range 10 {
 		points = append(points, newStoredPoint(fmt.Sprint("/registry/secrets/default/", index), 1<<20))
 	}
-	for _, allowsLeaseSplit := range []bool{false, true} {
-		keys := NewProfile(points).DivideEvenly(layout, "/registry/", 4, allowsLeaseSplit)
+	for _, allowsUnsafeSplit := range []bool{false, true} {
+		keys := NewProfile(points).DivideEvenly(layout, "/registry/", 4, allowsUnsafeSplit)
 		require.Len(t, keys, 3)
-		require.Equal(t, allowsLeaseSplit, slices.ContainsFunc(keys, newSpan("leases").IsDividedAt), "boundaries %q", keys)
+		require.Equal(t, allowsUnsafeSplit, slices.ContainsFunc(keys, newSpan("leases").IsDividedAt), "boundaries %q", keys)
 	}
 }
