@@ -76,8 +76,8 @@ func (p Penalty) GetLevel() int {
 	return 0
 }
 
-// HasFailedWith reports whether the last failures of both were at most maxGap apart.
-func (p Penalty) HasFailedWith(other Penalty, maxGap time.Duration) bool {
-	isEarlier := func(a, b Penalty) bool { return !a.IsFailing && a.RecoveryTime+maxGap < b.FailureTime }
+// HasFailedWith reports whether the last failures of both have overlapped.
+func (p Penalty) HasFailedWith(other Penalty) bool {
+	isEarlier := func(a, b Penalty) bool { return !a.IsFailing && a.RecoveryTime < b.FailureTime }
 	return p.FailureCount > 0 && other.FailureCount > 0 && !isEarlier(p, other) && !isEarlier(other, p)
 }

@@ -47,9 +47,9 @@ func TestPenaltyEndsAfterAResetOfTheClock(t *testing.T) {
 
 func TestHasFailedWith(t *testing.T) {
 	early, late := addFailure(Penalty{}, 10, 20), addFailure(Penalty{}, 30, 40)
-	require.False(t, early.HasFailedWith(late, 9))
-	require.True(t, late.HasFailedWith(early, 10))
-	require.False(t, early.HasFailedWith(Penalty{}, time.Hour))
-	require.True(t, addFailure(early, 50, 60).HasFailedWith(early, 0), "a failure during the delay extends the previous one")
-	require.True(t, Penalty{}.Update(0, true, testLimits).HasFailedWith(late, 0))
+	require.False(t, early.HasFailedWith(late))
+	require.False(t, late.HasFailedWith(early))
+	require.False(t, early.HasFailedWith(Penalty{}))
+	require.True(t, addFailure(early, 50, 60).HasFailedWith(early), "a failure during the delay extends the previous one")
+	require.True(t, Penalty{}.Update(0, true, testLimits).HasFailedWith(late))
 }

@@ -2,22 +2,16 @@ package placement
 
 import (
 	"slices"
-	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
-// correlationWindow is the longest gap between two failures for which an optional move assumes that the
-// nodes fail together. A move that adds redundancy, or that an operator has requested, assumes that
-// only of failures that overlapped.
-const correlationWindow = time.Hour
-
 // keepsMajority reports whether the group of members and candidate keeps its majority if the last failure
-// of candidate recurs, together with those of all members that are penalized or failed within maxGap of it.
-func keepsMajority(members []Node, candidate Node, maxGap time.Duration) bool {
+// of candidate recurs, together with those of all members that are penalized or were failing at the same time.
+func keepsMajority(members []Node, candidate Node) bool {
 	failedCount := 1
 	for _, member := range members {
-		if member.Penalty.IsActive || member.Penalty.HasFailedWith(candidate.Penalty, maxGap) {
+		if member.Penalty.IsActive || member.Penalty.HasFailedWith(candidate.Penalty) {
 			failedCount++
 		}
 	}
@@ -25,12 +19,8 @@ func keepsMajority(members []Node, candidate Node, maxGap time.Duration) bool {
 }
 
 // canReceiveMove reports whether candidate may join members although the group does not need it.
-func canReceiveMove(members []Node, candidate Node, addsRedundancy bool) bool {
-	maxGap := correlationWindow
-	if addsRedundancy {
-		maxGap = 0
-	}
-	return (!candidate.Penalty.IsActive && keepsMajority(members, candidate, maxGap)) || failpoint.IsEnabled("crash-looping-node-receives-replicas")
+func canReceiveMove(members []Node, candidate Node) bool {
+	return (!candidate.Penalty.IsActive && keepsMajority(members, candidate)) || failpoint.IsEnabled("crash-looping-node-receives-replicas")
 }
 
 // Cause is the reason why a replica must leave its node.
@@ -48,11 +38,11 @@ const (
 func SelectReplacement(spares, members []Node, source Node, cause Cause) Node {
 	criticalZone, _ := FindCriticalZone(append(slices.Clip(members), source))
 	eligible := slices.DeleteFunc(slices.Clone(spares), func(spare Node) bool {
-		isReliable := spare.Penalty.GetLevel() <= 1 && keepsMajority(members, spare, 0)
+		isReliable := spare.Penalty.GetLevel() <= 1 && keepsMajority(members, spare)
 		switch cause {
 		case CauseCrashLoop:
 			zone, _ := FindCriticalZone(append(slices.Clip(members), spare))
-			return !canReceiveMove(members, spare, false) || (zone != "" && criticalZone == "")
+			return !canReceiveMove(members, spare) || (zone != "" && criticalZone == "")
 		case CauseDrain:
 			return !isReliable && spare.Penalty.FailureCount > source.Penalty.FailureCount
 		default:

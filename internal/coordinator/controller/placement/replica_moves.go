@@ -84,7 +84,7 @@ func findMove(set ReplicaSet, index int, destinations []Node) candidateMove {
 		}
 		zoneGain := sharedCount - countZoneMembers(others, node.Zone)
 		isEligible := node.SpareBytes >= set.RequiredBytes && !slices.ContainsFunc(set.Members, func(member Node) bool { return member.ID == node.ID })
-		if isEligible && (zoneGain > 0 || (zoneGain == 0 && evensCounts)) && canReceiveMove(others, node, zoneGain > 0) {
+		if isEligible && (zoneGain > 0 || (zoneGain == 0 && evensCounts)) && canReceiveMove(others, node) {
 			return candidateMove{ReplicaMove{set.Shard, source.ID, node.ID, zoneGain > 0}, difference}
 		}
 	}
@@ -120,7 +120,7 @@ func PlanGrowth(members, spares []Node) []domain.NodeID {
 		selected := SelectNodes(slices.Clone(spares), members, size-len(members))
 		grown := slices.Concat(members, slices.DeleteFunc(slices.Clone(spares), func(node Node) bool { return !slices.Contains(selected, node.ID) }))
 		isAtRisk := slices.ContainsFunc(grown[len(members):], func(added Node) bool {
-			return !canReceiveMove(slices.DeleteFunc(slices.Clone(grown), func(node Node) bool { return node.ID == added.ID }), added, true)
+			return !canReceiveMove(slices.DeleteFunc(slices.Clone(grown), func(node Node) bool { return node.ID == added.ID }), added)
 		})
 		if zone, _ := FindCriticalZone(grown); len(grown) == size && !isAtRisk && (zone == "" || criticalZone != "" && size != cluster.ZonedCoordinatorCount) {
 			return selected
