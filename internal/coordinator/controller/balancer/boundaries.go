@@ -54,19 +54,28 @@ func findNearest(boundaries []boundary, dimension Dimension, amount float64) [2]
 	return [2]int{max(index-1, 0), min(index, len(boundaries)-1)}
 }
 
+// dividesSmallType reports whether key is inside a type whose load in dimension is at most maxAmount. Such a type
+// can move as a whole, and its controllers then never miss its changes because another of its shards is down.
+func (p Profile) dividesSmallType(layout keyspace.Layout, key string, dimension Dimension, maxAmount float64) bool {
+	prefix := layout.ParseScope(key).Type
+	return prefix != "" && prefix != key && p.GetLoad(keyspace.NewPrefixSpan(prefix))[dimension] <= maxAmount
+}
+
 // maxPartError is how far a namespace boundary may be from the ideal one, as a fraction of a part.
 const maxPartError = 0.4
 
 // DivideEvenly returns the partCount-1 ascending keys that divide the keys under prefix into parts
-// of about equal stored size. It prefers namespace boundaries. Where the profile has too few keys,
-// it divides the alphabet of Kubernetes names instead. Unless allowsUnsafeSplit is set, an indivisible type counts as one key.
+// of about equal stored size. It cuts only the types that exceed a part, and prefers namespace boundaries.
+// Where the profile has too few keys, it divides the alphabet of Kubernetes names instead.
+// Unless allowsUnsafeSplit is set, an indivisible type counts as one key.
 func (p Profile) DivideEvenly(layout keyspace.Layout, prefix string, partCount int, allowsUnsafeSplit bool) []string {
 	span := keyspace.NewPrefixSpan(prefix)
 	coarse, fine := p.listBoundaries(layout, span, byNamespace), p.listBoundaries(layout, span, byKey)
-	if !allowsUnsafeSplit {
-		isUnsafe := func(b boundary) bool { return span.IsDividedAt(b.key) && layout.DividesType(b.key) }
-		coarse, fine = slices.DeleteFunc(coarse, isUnsafe), slices.DeleteFunc(fine, isUnsafe)
+	meanPartBytes := p.GetLoad(span)[StoredBytes] / float64(partCount)
+	isExcluded := func(b boundary) bool {
+		return span.IsDividedAt(b.key) && ((layout.DividesType(b.key) && !allowsUnsafeSplit) || p.dividesSmallType(layout, b.key, StoredBytes, meanPartBytes))
 	}
+	coarse, fine = slices.DeleteFunc(coarse, isExcluded), slices.DeleteFunc(fine, isExcluded)
 	if len(fine)-1 < partCount {
 		return divideAlphabet(prefix, partCount)
 	}

@@ -111,3 +111,30 @@ func TestDivideEvenlyCountsTheLeasesAsOneKey(t *testing.T) {
 		require.Equal(t, allowsUnsafeSplit, slices.ContainsFunc(keys, newSpan("leases").IsDividedAt), "boundaries %q", keys)
 	}
 }
+
+// listSmallTypePoints returns typeCount types of equal size and traffic, each with 100 namespaces.
+func listSmallTypePoints(typeCount int) (points []Point) {
+	for index := range 100 * typeCount {
+		key := formatKey(fmt.Sprint("type", index/100), index%100)
+		points = append(points, newWritePoint(key, 10), newStoredPoint(key, 1<<10))
+	}
+	return points
+}
+
+func TestDivideEvenlyCutsNoTypeThatFitsInAPart(t *testing.T) {
+	for _, key := range NewProfile(listSmallTypePoints(7)).DivideEvenly(layout, "/registry/", 4, false) {
+		require.Equal(t, layout.ParseScope(key).Type, key)
+	}
+}
+
+func TestReliefCutsNoTypeThatCanMoveAsAWhole(t *testing.T) {
+	points := append(listSmallTypePoints(2), newWritePoint(formatKey("type2", 0), 2000), newStoredPoint(formatKey("type2", 0), 4<<30))
+	points = append(points, newStoredPoint(formatKey("type0", 0), 1<<30), newStoredPoint(formatKey("type1", 99), 450<<20))
+	input := newInput(2, points)
+	input.Shards[0].Log = saturatedUsage
+	moves := Plan(input)
+	require.Len(t, moves, 1)
+	for _, key := range []string{moves[0].Start, moves[0].End} {
+		require.Equal(t, layout.ParseScope(key).Type, key)
+	}
+}

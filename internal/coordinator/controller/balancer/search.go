@@ -106,14 +106,20 @@ func preferElements[T any](elements []T, isPreferred func(T) bool) []T {
 }
 
 // visitPieces passes visit the allowed pieces of segment whose load is nearest to destination.amount. A
-// piece starts or ends at a type boundary or at a bound of segment, so that it cuts at most one type.
+// piece starts or ends at a type boundary or at a bound of segment, so that it cuts at most one type, which exceeds that amount.
 func (p *planner) visitPieces(query moveQuery, segment keyspace.Route, destination destinationOption, finest granularity, visit func(keyspace.Span, Load)) {
 	boundaries, maxCopyBytes := p.Profile.listBoundaries(p.Layout, segment.Span, finest), p.getMaxCopyBytes(destination.ID)
 	isTooLarge := func(low, high boundary) bool {
 		load := high.below.subtract(low.below)
 		return p.getCopyBytes(segment.Shard, load) > maxCopyBytes || query.isTooLarge(p.shards[segment.Shard], destination.Shard, load)
 	}
+	isNeedlessCut := func(key string) bool {
+		return segment.IsDividedAt(key) && p.Profile.dividesSmallType(p.Layout, key, query.dimension, destination.amount)
+	}
 	visitPiece := func(low, high boundary) {
+		if isNeedlessCut(low.key) || isNeedlessCut(high.key) {
+			return
+		}
 		if span := (keyspace.Span{Start: low.key, End: high.key}); !span.IsEmpty() && segment.ContainsSpan(span) && !isTooLarge(low, high) {
 			visit(span, p.Profile.GetLoad(span))
 		}
