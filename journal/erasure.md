@@ -13,6 +13,6 @@ blob files that are mostly live, and the log reuses its segments.
 | Independent nodes, without a barrier | A move or a snapshot can carry old values to a finished node. |
 | A periodic erasure | Each run rewrites all live data. |
 
-A compaction keeps the value that the write at its own revision replaced, so Defragment compacts one revision further.
+A compaction keeps the value that the write at its own revision replaced, so Defragment compacts one revision further [if that has no write](bugs/E44-defragment-discards-compaction-revision.md).
 
 **Not measured:** the cost under load. A node pauses for three times the duration of each compaction, which is a guess.

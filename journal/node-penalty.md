@@ -22,7 +22,7 @@ Tests in simulated time then showed more faults of the kind, all in the released
 | A delay that doubles | An uptime of 8 minutes causes three or four outages before the delay has passed it. |
 | A delay of twice the last uptime, or of twice the last delay | Chosen. It covers every constant uptime from the second failure on. |
 | Nodes that have ever failed stay a minority of each group | Covers the first failure, at which a crash loop looks like a reboot. But after three zones have failed in turn, no replica could return. |
-| Nodes that failed together stay a minority | Chosen. "Together" is within an hour for a move that only evens out counts. For one that adds redundancy, and for a drain, the outages must overlap. |
+| Nodes that failed together stay a minority | Chosen. The outages must overlap. A window of an hour for moves that only even out counts [left nodes empty](bugs/E42-node-stays-empty-after-two-crashes.md). |
 | Allow a move if the destination has failed no more often than the source | Two rolling restarts would hide a crash loop. Kept only for drains, which would otherwise wait after such restarts. |
 | Shrink a catalog of five with two dead members to three | It would survive one more node, but depend on one zone after the two have returned. Only an even number shrinks. |
 

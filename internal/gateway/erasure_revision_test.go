@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/gateway"
@@ -62,4 +64,18 @@ func TestReadBeforeAnErasureRevisionWithAWriteExpires(t *testing.T) {
 	c.RunFor(time.Second)
 	_, err := c.list(gateway.ListRequest{Span: typeSpan, Revision: revision})
 	require.ErrorIs(t, err, gateway.ErrCompacted)
+}
+
+func TestKnownIssueWatchFromTheCompactionRevisionExpiresAfterDefragment(t *testing.T) {
+	c := startCluster(t, 1, 3, gateway.Options{})
+	revision := c.writeAllShards()
+	require.NoError(t, c.compact(revision))
+	c.runTask(c.components.Erasure.EraseCompactedValues)
+	w := c.startWatch(typeSpan, revision, time.Millisecond)
+	c.checkWatch(w)
+	var violation error
+	if w.compactRevision != 0 {
+		violation = errors.New("the watch from the revision of the Compact call has expired")
+	}
+	knownissue.ExpectFailure(t, violation, "has expired")
 }

@@ -7,4 +7,4 @@
 - **Why it is open:** the successor's replicas may have discarded history up to that revision, so lowering it risks wrong answers in place of an error. No fix was built: it changes what the activation's log entry does, and no command can restore discarded history.
 - **Effect:** clients list again. It ends once the cluster's compaction revision has passed the recovery.
 - **Why it is no wrong answer:** only the shard's compaction revision is too high. Current values are intact, and a read or a watch below it gets etcd's compaction error, never other data or a gap.
-- **Tests:** none, since this program cannot run a recovery in format 4.
+- **Test:** `TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory` (gateway) is the expected failure. It forces the shard's compaction, since this program cannot run a recovery in format 4.

@@ -1,6 +1,6 @@
 # N621: a deleted RoleBinding stays valid while a shard with other RoleBindings is down
 
-**Found by** a model tester of the API servers, at d7491697. **State:** open.
+**Found by** a model tester of the API servers, at d7491697. **State:** fixed.
 
 - **Promise:** B1. Also AS6: kshard-apiserver "refuses what it cannot check".
 - **Steps** (`revoked-role-binding-stays-valid.py`):
@@ -14,3 +14,6 @@
 - **How a type gets split:** `kshard split /registry --parts 8` divided the RoleBindings, Services, claims and pods of 1,000 equal namespaces (`print-split-boundaries.py`).
   From the code, the balancer may also select a boundary inside any type (`balancer/boundaries.go`).
 - **Same cause, not run:** Roles, ClusterRoleBindings, the PodSecurity labels of Namespaces, LimitRanges, and the parameters of admission policies.
+- **Fix:** this is an [indivisible type](../indivisible-types.md), so step 1 is refused and no automatic action cuts it.
+- **Cost:** the type is limited to one shard.
+- **Tests:** `TestCommandsThatDivideAnIndivisibleTypeAreRefused` (controller), `TestIndivisibleTypeStaysOnOneShardAboveItsLimit` (balancer).

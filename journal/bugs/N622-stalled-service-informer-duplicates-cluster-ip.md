@@ -1,6 +1,6 @@
 # N622: two Services get the same cluster IP while a shard with other Services is down
 
-**Found by** a model tester of the API servers, at d7491697. **State:** open.
+**Found by** a model tester of the API servers, at d7491697. **State:** fixed.
 
 - **Promise:** B1, and P5: requests to healthy shards give a wrong result that outlasts the outage.
 - **Steps** (`stalled-service-informer-duplicates-cluster-ip.py`):
@@ -11,3 +11,6 @@
   kshard-apiserver and kube-apiserver 1.37 did so in one run each. With the shard running, the IPAddress stays.
 - **Cause:** the informer of Services stalls without an error, while that of IPAddresses continues. Upstream's `RepairIPAddress.syncIPAddress` takes an address whose Service
   is absent from the informer for 60 s for a leak, and reads nothing from the store first. [N621](N621-revoked-role-binding-stays-valid.md) shows how a type gets split.
+- **Fix:** this is an [indivisible type](../indivisible-types.md), so step 1 is refused and no automatic action cuts it.
+- **Cost:** the type is limited to one shard.
+- **Tests:** `TestCommandsThatDivideAnIndivisibleTypeAreRefused` (controller), `TestIndivisibleTypeStaysOnOneShardAboveItsLimit` (balancer).

@@ -11,3 +11,5 @@
 - **Result:** kube-controller-manager 1.34 deletes the claim, with kshard-apiserver and with kube-apiserver 1.37, in one run each. With the shard running, the claim stays.
 - **Cause:** the collector's informer of claims stalls without an error, while that of the owners continues. It finds no dependent, and removes the owner's `orphan` finalizer.
   It later sees a claim whose owner is absent. Upstream has this race for the duration of a watch's lag. Here, that is the whole outage.
+- **Why it is open:** the type must be divisible, and [no known option](../indivisible-types.md) keeps P3 and P5. The balancer and `split --parts` now cut only a type that cannot move as a whole.
+- **Test:** `TestKnownIssueWatchMissesWritesOfAHealthyShard` (gateway) is the expected failure.

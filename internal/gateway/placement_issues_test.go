@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -28,4 +29,21 @@ func TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory(t *testing.T)
 	c.waitUntil("the move has committed", func() bool { return c.findOwner(span) == destination })
 	_, err := c.list(gateway.ListRequest{Span: span, Revision: revision})
 	knownissue.ExpectFailure(t, err, "compacted")
+}
+
+// Informers of a divided type thus miss acknowledged writes for the whole outage, without an error.
+func TestKnownIssueWatchMissesWritesOfAHealthyShard(t *testing.T) {
+	c := startCluster(t, 1, 3*shardCount, gateway.Options{})
+	w := c.startWatch(typeSpan, c.writeAllShards()+1, time.Millisecond)
+	c.RunFor(time.Second)
+	for _, voter := range c.components.View.GetState().FindShard(shardCount).ListVoters() {
+		c.nodes[voter.GetNode()].Crash()
+	}
+	c.write(getNamespaceSpan(1).Start+"key", wire.MutationPut)
+	c.RunFor(timeout)
+	var violation error
+	if len(w.events) == 0 && w.compactRevision == 0 {
+		violation = errors.New("the watch has neither the acknowledged write nor an error")
+	}
+	knownissue.ExpectFailure(t, violation, "neither the acknowledged write")
 }
