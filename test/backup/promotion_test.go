@@ -14,6 +14,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -22,11 +23,11 @@ import (
 // waitForStandby returns once the standby has stored position.
 func (c testCluster) waitForStandby(t *testing.T, position cluster.ArchivePosition) {
 	t.Helper()
-	ingest, _ := c.openStandby(t)
+	unfinished, _ := c.openStandby(t)
 	harness.WaitUntil(t, "the standby has the segment", func() error {
-		if err := ingest.Cluster.Refresh(t.Context()); err != nil {
+		if err := unfinished.Cluster.Refresh(t.Context()); err != nil {
 			return err
-		} else if record := ingest.Cluster.State.GetStandby(); record == nil || record.Stored.Sequence < position.Sequence {
+		} else if record := unfinished.Cluster.State.GetStandby(); record == nil || record.Stored.Sequence < position.Sequence {
 			return fmt.Errorf("its record is %+v", record)
 		}
 		return nil
@@ -65,9 +66,9 @@ func TestRepeatedPromotionStoresTheRemainingSegments(t *testing.T) {
 	t.Parallel()
 	log, standby := startScriptedStandby(t)
 	// This is the last step of a promotion before its interruption.
-	ingest, record := standby.openStandby(t)
+	unfinished, record := standby.openStandby(t)
 	record.IsPromoting = true
-	_, err := ingest.AdvanceStandby(t.Context(), record)
+	_, err := unfinished.AdvanceStandby(t.Context(), record)
 	require.NoError(t, err)
 	log.putValue(secretKey, "after the interruption")
 	log.publishSegment()
@@ -76,13 +77,13 @@ func TestRepeatedPromotionStoresTheRemainingSegments(t *testing.T) {
 	promotion := standby.startSubcommand(t, "restore", log.location, "--promote")
 	waitForOutput(t, promotion, "replacing an unfinished restore")
 	harness.WaitUntil(t, "the load has begun", func() error {
-		if err := ingest.Cluster.Refresh(t.Context()); err != nil || ingest.Cluster.State.IngestID == ingest.ID {
+		if err := unfinished.Cluster.Refresh(t.Context()); err != nil || unfinished.Cluster.State.IngestID == unfinished.ID {
 			return fmt.Errorf("the ingest is unchanged: %w", err)
 		}
 		return nil
 	})
 	promotion.Kill()
-	require.Error(t, ingest.FinishWithoutHistory(t.Context(), record.Limit.Ceiling), "the first command resumes")
+	require.Error(t, unfinished.FinishWithoutHistory(t.Context(), record.Limit.Ceiling), "the first command resumes")
 	for range 2 {
 		require.Contains(t, standby.requirePromotion(t, log.location), "does not end with a clean stop")
 		require.Equal(t, log.state, standby.readState(t, 0))
@@ -118,11 +119,11 @@ func TestPromotionWithoutTheLocationRevertsAPartOfASegment(t *testing.T) {
 	}
 	changes := log.next.Changes
 	stored := changes[:len(changes)/2]
-	ingest, record := standby.openStandby(t)
+	unfinished, record := standby.openStandby(t)
 	record.Limit = log.publishSegment()
-	_, err := ingest.AdvanceStandby(t.Context(), record)
+	_, err := unfinished.AdvanceStandby(t.Context(), record)
 	require.NoError(t, err)
-	require.NoError(t, ingest.StoreChanges(t.Context(), stored, paging.StoredValues))
+	require.NoError(t, unfinished.StoreChanges(t.Context(), stored, paging.StoredValues))
 
 	output := standby.RequireSubcommand(t, "restore", "--promote")
 	require.EqualValues(t, record.Stored.Revision, parseRevision(t, output), output)
@@ -156,9 +157,9 @@ func TestFollowerDiscardsHistoryWhileItCatchesUp(t *testing.T) {
 	// The follower never reaches the end of this log.
 	require.NoError(t, os.Remove(filepath.Join(log.location, "log", fmt.Sprintf("%016d", positions[2].Sequence))))
 	standby.requireFailure(t, "is missing", "restore", log.location, "--follow")
-	ingest, record := standby.openStandby(t)
+	unfinished, record := standby.openStandby(t)
 	require.Equal(t, positions[1].Revision, record.Stored.Revision)
-	require.GreaterOrEqual(t, ingest.Cluster.State.CompactRevision, positions[0].Revision)
+	require.GreaterOrEqual(t, unfinished.Cluster.State.CompactRevision, positions[0].Revision)
 }
 
 func TestFollowerAdoptsKeysAndIndexesAndChecksSizes(t *testing.T) {
@@ -190,4 +191,24 @@ func TestFollowerAdoptsKeysAndIndexesAndChecksSizes(t *testing.T) {
 	standby.RequireSubcommand(t, "restore", log.location, "--promote", keyFlag, "--accept-unverified=sizes")
 	require.Equal(t, log.state, standby.readState(t, 0))
 	require.NotContains(t, standby.RequireSubcommand(t, "index", "list"), "label app")
+}
+
+func TestResumedFollowerKeepsAStandbyThatAnotherHasAdvanced(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	paused := standby.startProxiedCommand(t, &interruption{isPause: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.DiscardHistory }},
+		"restore", log.location, "--follow")
+	paused.waitForInterruption(t)
+	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
+	first := log.publishSegment()
+	end := log.publishSegment()
+	standby.waitForStandby(t, end)
+	follower.Stop(t)
+	log.writeEmptyBase(end)
+	require.NoError(t, os.Remove(filepath.Join(log.location, "log", fmt.Sprintf("%016d", first.Sequence))))
+	_, before := standby.openStandby(t)
+	paused.resume()
+	standby.waitForStandby(t, log.publishSegment())
+	_, after := standby.openStandby(t)
+	require.Equal(t, before.IngestID, after.IngestID, paused.ReadLog(t))
 }

@@ -42,14 +42,17 @@ func startScriptedStandby(t *testing.T, keyFlags ...string) (*scriptedLog, testC
 	l := &scriptedLog{t: t, location: filepath.Join(t.TempDir(), "archive"), state: map[string]version{}}
 	l.archive = openArchive(t, l.location, append(keyFlags, "")[0])
 	l.next.Header = archive.Header{ArchiveID: 1, ClusterID: 2, StartSequence: 1, After: firstRevision, Through: firstRevision}
-	end := l.publishSegment()
-	manifest := backup.Manifest{ClusterID: 2, KeyPrefix: "/registry", Revision: end.Revision, Ceiling: end.Ceiling, StartTime: end.Time}
-	require.NoError(t, l.archive.WriteBase(t.Context(), end.Sequence, manifest, clustertest.ListPages(1)))
-	c := startCluster(t, 2)
+	l.writeEmptyBase(l.publishSegment())
+	c := startSingleNode(t, 2)
 	follower := c.startSubcommand(t, append([]string{"restore", l.location, "--follow"}, keyFlags...)...)
 	waitForOutput(t, follower, "ready for the promotion")
 	follower.Stop(t)
 	return l, c
+}
+
+func (l *scriptedLog) writeEmptyBase(end cluster.ArchivePosition) {
+	manifest := backup.Manifest{ClusterID: 2, KeyPrefix: "/registry", Revision: end.Revision, Ceiling: end.Ceiling, StartTime: end.Time}
+	require.NoError(l.t, l.archive.WriteBase(l.t.Context(), end.Sequence, manifest, clustertest.ListPages(1)))
 }
 
 func (l *scriptedLog) putValue(key, value string) {

@@ -79,7 +79,9 @@ func (f *follower) runSession(ctx context.Context) error {
 		return err
 	}
 	hasLaterBase, listErr := r.canLoadLaterBase(ctx, err)
-	if err = fmt.Errorf("the standby stays at %v: %w", r.position, err); !hasLaterBase {
+	if r.record.IsPromoting {
+		return errPromoting
+	} else if err = fmt.Errorf("the standby stays at %v: %w", r.position, err); !hasLaterBase {
 		return errors.Join(err, listErr)
 	}
 	f.Reporter.ReportMessage("warning: %v; loading a later base, during which no promotion is possible", err)

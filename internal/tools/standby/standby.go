@@ -203,5 +203,10 @@ func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool,
 		return false, nil
 	}
 	bases, err := r.Archive.ListBases(ctx)
-	return slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence }), err
+	if err != nil || !slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence }) {
+		return false, err
+	}
+	// A command that was paused may miss pruned segments which another one has stored.
+	err = r.advanceRecord(ctx, cluster.Standby{})
+	return err == nil && r.record.Stored.Sequence == r.position.Sequence, err
 }
