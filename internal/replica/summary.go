@@ -20,6 +20,8 @@ type Summary struct {
 	// IngestID is the last restore or import. IsIngesting is true until the shard has learned of its finish.
 	IngestID    uint64 `json:"ingest_id"`
 	IsIngesting bool   `json:"is_ingesting"`
+	// CompleteRevision is the revision through which that ingest has stored all its versions, or zero.
+	CompleteRevision domain.Revision `json:"complete_revision,omitempty"`
 	// Deletion is the range deletion for which the shard has a fence, without PendingShards, or nil.
 	Deletion *cluster.Deletion `json:"deletion,omitempty"`
 	// CommittedDeletionIDs are the finished range deletions that are not compacted.
@@ -34,7 +36,7 @@ func (m *DetachedMachine) SummarizeState() Summary {
 	s := &m.applier.state
 	summary := Summary{
 		StoredSpans: s.listStoredSpans(), LastMove: s.LastMove, IsMoving: s.Move.ID != 0, IngestID: s.IngestID, IsIngesting: s.hasOnlyIngestedData(),
-		LastRevision: max(s.LastRevision, s.IngestedRevision, s.Move.Progress.getRevision()),
+		LastRevision: max(s.LastRevision, s.IngestedRevision, s.Move.Progress.getRevision()), CompleteRevision: s.CompleteRevision,
 	}
 	summary.CatalogVersion = s.deletions.LastID
 	if active := s.deletions.Active; active.ID != 0 {

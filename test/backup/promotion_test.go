@@ -204,7 +204,7 @@ func TestResumedFollowerKeepsAStandbyThatAnotherHasAdvanced(t *testing.T) {
 	end := log.publishSegment()
 	standby.waitForStandby(t, end)
 	follower.Stop(t)
-	log.writeEmptyBase(end)
+	log.writeBase(end)
 	require.NoError(t, os.Remove(filepath.Join(log.location, "log", fmt.Sprintf("%016d", first.Sequence))))
 	_, before := standby.openStandby(t)
 	paused.resume()

@@ -335,8 +335,7 @@ func (s *commandScenario) drawInterruption(maxSkipCount int, operations ...inges
 	return planned
 }
 
-func (s *commandScenario) applyToFollower(planned *interruption) {
-	s.follower.planInterruption(planned)
+func (s *commandScenario) waitForFollowerInterruption() {
 	if s.follower.waitForInterruption(s.t); !s.follower.HasExited() {
 		s.pausedFollowers = append(s.pausedFollowers, s.follower)
 	}
@@ -347,7 +346,8 @@ func (s *commandScenario) interruptFollower() {
 	if s.drawChance(2) {
 		resumeCommands(s.pausedFollowers)
 	}
-	s.applyToFollower(s.drawInterruption(4, ingest.Store, ingest.AdvanceStandby, ingest.DiscardHistory, ingest.Begin))
+	s.follower.planInterruption(s.drawInterruption(4, ingest.Store, ingest.AdvanceStandby, ingest.DiscardHistory, ingest.Begin))
+	s.waitForFollowerInterruption()
 }
 
 func resumeCommands(commands []*proxiedCommand) {
@@ -445,7 +445,19 @@ func (s *commandScenario) loseBackup() {
 func (s *commandScenario) loseLocation() {
 	s.t.Log("lose the location and the follower")
 	minRevision := s.waitForFollower()
-	s.applyToFollower(s.drawInterruption(1, ingest.Store))
+	planned := s.drawInterruption(1, ingest.Store)
+	if s.drawChance(3) { // The differences to a later base are stored.
+		isStore, isSkipping := planned.isSelected, false
+		planned.isSelected = func(request *ingest.Request) bool {
+			isSkipping = isSkipping || (request.Standby != nil && request.Standby.IsSkipping)
+			return isSkipping && (isStore(request) || request.Operation == ingest.ReadStored)
+		}
+		s.follower.planInterruption(planned)
+		s.createGap()
+	} else {
+		s.follower.planInterruption(planned)
+	}
+	s.waitForFollowerInterruption()
 	s.backup.Kill()
 	s.promoteStandby(false, minRevision)
 }

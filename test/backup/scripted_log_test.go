@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,18 +33,19 @@ type scriptedLog struct {
 	t        *testing.T
 	location string
 	archive  archive.Archive
-	// state includes the changes of next.
+	// state includes the changes of next. objects has the last put of each key.
 	state      map[string]version
+	objects    map[string]domain.KeyValue
 	last, next archive.Segment
 }
 
 // startScriptedStandby returns a log with an empty base, and a standby that has loaded it and has no follower.
 func startScriptedStandby(t *testing.T, keyFlags ...string) (*scriptedLog, testCluster) {
 	const firstRevision = 100
-	l := &scriptedLog{t: t, location: filepath.Join(t.TempDir(), "archive"), state: map[string]version{}}
+	l := &scriptedLog{t: t, location: filepath.Join(t.TempDir(), "archive"), state: map[string]version{}, objects: map[string]domain.KeyValue{}}
 	l.archive = openArchive(t, l.location, append(keyFlags, "")[0])
 	l.next.Header = archive.Header{ArchiveID: 1, ClusterID: 2, StartSequence: 1, After: firstRevision, Through: firstRevision}
-	l.writeEmptyBase(l.publishSegment())
+	l.writeBase(l.publishSegment())
 	c := startSingleNode(t, 2)
 	follower := c.startSubcommand(t, append([]string{"restore", l.location, "--follow"}, keyFlags...)...)
 	waitForOutput(t, follower, "ready for the promotion")
@@ -50,9 +53,14 @@ func startScriptedStandby(t *testing.T, keyFlags ...string) (*scriptedLog, testC
 	return l, c
 }
 
-func (l *scriptedLog) writeEmptyBase(end cluster.ArchivePosition) {
+// writeBase takes the end of the last segment.
+func (l *scriptedLog) writeBase(end cluster.ArchivePosition) {
+	var objects []domain.KeyValue
+	for _, key := range slices.Sorted(maps.Keys(l.state)) {
+		objects = append(objects, l.objects[key])
+	}
 	manifest := backup.Manifest{ClusterID: 2, KeyPrefix: "/registry", Revision: end.Revision, Ceiling: end.Ceiling, StartTime: end.Time}
-	require.NoError(l.t, l.archive.WriteBase(l.t.Context(), end.Sequence, manifest, clustertest.ListPages(1)))
+	require.NoError(l.t, l.archive.WriteBase(l.t.Context(), end.Sequence, manifest, clustertest.ListPages(100, objects...)))
 }
 
 func (l *scriptedLog) putValue(key, value string) {
@@ -64,7 +72,7 @@ func (l *scriptedLog) putValue(key, value string) {
 	current.ValueHash, current.ModRevision, current.Version = sha256.Sum256([]byte(value)), int64(l.next.Through), current.Version+1
 	changes := []domain.KeyValue{{Key: key, Value: []byte(value), CreateRevision: domain.Revision(current.CreateRevision), ModRevision: l.next.Through, Version: current.Version}}
 	paging.EncodeValues(changes)
-	l.state[key], l.next.Changes = current, append(l.next.Changes, changes...)
+	l.state[key], l.objects[key], l.next.Changes = current, changes[0], append(l.next.Changes, changes...)
 }
 
 func (l *scriptedLog) deleteKey(key string) {
@@ -77,7 +85,7 @@ func (l *scriptedLog) deleteKey(key string) {
 func (l *scriptedLog) publishSegment() cluster.ArchivePosition {
 	segment, mark := l.next, archive.Mark{Revision: l.next.Through, Time: time.Now().Truncate(time.Microsecond).UTC()}
 	segment.Sequence, segment.PreviousDigest, segment.Ceiling, segment.Marks = l.last.Sequence+1, l.last.Digest, segment.Through, []archive.Mark{mark}
-	if segment.Sequence > 1 {
+	if segment.Sequence > segment.StartSequence {
 		segment.Marks = []archive.Mark{l.last.GetLastMark(), mark}
 	}
 	upload, err := l.archive.PrepareUpload(&segment)
@@ -85,6 +93,14 @@ func (l *scriptedLog) publishSegment() cluster.ArchivePosition {
 	require.NoError(l.t, upload.Publish(l.t.Context()))
 	l.last, l.next.After, l.next.Changes = segment, segment.Through, nil
 	return cluster.ArchivePosition{Sequence: segment.Sequence, Revision: segment.Through, Ceiling: segment.Ceiling, Time: mark.Time}
+}
+
+// startChain omits the changes of next from the log, and saves a base after that gap.
+func (l *scriptedLog) startChain() cluster.ArchivePosition {
+	l.next.StartSequence, l.next.After, l.next.Changes = l.last.Sequence+1, l.next.Through, nil
+	end := l.publishSegment()
+	l.writeBase(end)
+	return end
 }
 
 // growingStore calls addSegment before each listing of the log.

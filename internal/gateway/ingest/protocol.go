@@ -108,7 +108,7 @@ func (o Operation) isAllowedForReaders() bool {
 // getFormatVersion returns the version that must be active for m, and that its sender can decode.
 func (m *Request) getFormatVersion() codec.Version {
 	switch {
-	case m.Operation >= Fence || (m.Standby != nil && m.Standby.RevertRevision != 0):
+	case m.Operation >= Fence || codec.FindJSONVersion(m.Standby) >= codec.Version7:
 		return codec.Version7
 	case m.Operation >= ReadRevision:
 		return codec.Version6
@@ -194,7 +194,7 @@ func (m *Reply) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version6, len(m.Hidden) > 0 || m.HasGap || m.Standby != nil) {
 		codec.CodeList(c, &m.Hidden, (*wire.HiddenInterval).Code)
 		c.CodeBool(&m.HasGap)
-		c.CodeExtensibleJSON(&m.Standby) // A reader that ignores RevertRevision waits for Stored to reach Limit.
+		c.CodeExtensibleJSON(&m.Standby) // A reader that ignores the later fields waits for Stored to reach Limit.
 	}
 }
 

@@ -110,6 +110,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	p.acceptRollbacks(reports, groups)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	p.keepUnfinishedIngest(groups)
+	p.keepStandby(groups)
 	p.finishSealedFills(groups)
 	for _, g := range groups {
 		p.checkMove(g, groups)

@@ -56,7 +56,7 @@ func LoadFile(ctx context.Context, c *clusterclient.Cluster, file *backup.File, 
 	}
 	if err == nil {
 		reporter.ReportMessage("verifying the stored keys")
-		err = verifyStoredVersions(ctx, c, begun.ID, loaded.clock.Floor, &expected)
+		err = begun.VerifyVersions(ctx, loaded.clock.Floor, &expected)
 	}
 	return loaded, ExplainInterruption(err)
 }
@@ -73,8 +73,9 @@ func interleavePages(ctx context.Context, file *backup.File, sectionCount int) p
 	})
 }
 
-// verifyStoredVersions compares the keys and revisions of the ingest id, which are all below floor, with expected.
-func verifyStoredVersions(ctx context.Context, c *clusterclient.Cluster, id uint64, floor domain.Revision, expected *paging.SetDigest) error {
+// VerifyVersions compares the stored keys and their revisions, which are all at or below floor, with expected.
+func (i Ingest) VerifyVersions(ctx context.Context, floor domain.Revision, expected *paging.SetDigest) error {
+	c := i.Cluster
 	advanced, err := c.CallGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: floor})
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func verifyStoredVersions(ctx context.Context, c *clusterclient.Cluster, id uint
 	group, ctx := errgroup.WithContext(ctx)
 	for _, route := range described.State.Routing.Partition(keyspace.Span{}) {
 		group.Go(func() error {
-			for page, err := range c.ReadPages(ctx, ingest.Request{Operation: ingest.ReadStored, ID: id, Span: route.Span, Revision: advanced.Revision, IsKeysOnly: true}) {
+			for page, err := range c.ReadPages(ctx, ingest.Request{Operation: ingest.ReadStored, ID: i.ID, Span: route.Span, Revision: advanced.Revision, IsKeysOnly: true}) {
 				if err != nil {
 					return err
 				}

@@ -84,7 +84,7 @@ func (f *follower) runSession(ctx context.Context) error {
 	} else if err = fmt.Errorf("the standby stays at %v: %w", r.position, err); !hasLaterBase {
 		return errors.Join(err, listErr)
 	}
-	f.Reporter.ReportMessage("warning: %v; loading a later base, during which no promotion is possible", err)
+	f.Reporter.ReportMessage("warning: %v; loading a later base", err)
 	return f.loadAndRecordIngest(ctx, c, record.ArchiveID)
 }
 

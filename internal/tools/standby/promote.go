@@ -33,17 +33,23 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 		return archive.Point{}, err
 	}
 	defer c.Close()
-	position, err := promoteCluster(ctx, options, c)
-	if _, needsLoad := errors.AsType[loadRequiredError](err); needsLoad && options.Archive != nil {
-		options.Reporter.ReportMessage("warning: %v; loading the whole backup", err)
-		if _, err = options.loadCluster(ctx, c, c.State.Standby.ArchiveID); err == nil {
-			err = c.Refresh(ctx)
+	// The second load replaces the data, after a skip has failed.
+	const maxLoadCount = 2
+	for loadCount := 0; ; loadCount++ {
+		position, err := promoteCluster(ctx, options, c)
+		if _, needsLoad := errors.AsType[loadRequiredError](err); !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
+			return archive.Point{ArchivePosition: position}, err
 		}
-		if err == nil {
-			position, err = promoteCluster(ctx, options, c)
+		options.Reporter.ReportMessage("warning: %v; loading the whole backup", err)
+		if _, err = options.loadCluster(ctx, c, c.State.Standby.ArchiveID); errors.Is(err, errSkipFailed) && !errors.Is(err, errUnverified) {
+			options.Reporter.ReportMessage("warning: %v", err)
+		} else if err != nil {
+			return archive.Point{}, err
+		}
+		if err := c.Refresh(ctx); err != nil {
+			return archive.Point{}, err
 		}
 	}
-	return archive.Point{ArchivePosition: position}, err
 }
 
 func promoteCluster(ctx context.Context, options Options, c *clusterclient.Cluster) (position cluster.ArchivePosition, err error) {

@@ -2,8 +2,8 @@ package standby
 
 import (
 	"context"
-	"iter"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,15 +35,16 @@ func (r *replayer) revertChanges(ctx context.Context) (domain.Revision, error) {
 	if err != nil {
 		return 0, err
 	}
-	readState := func(ctx context.Context, span keyspace.Span, revision domain.Revision, isKeysOnly bool) paging.Pages {
-		return c.ReadPages(ctx, ingest.Request{Operation: ingest.ReadStoredHistory, ID: r.ingest.ID, Span: span, Revision: fenced.Revision, After: revision, IsKeysOnly: isKeysOnly})
-	}
 	routes := c.State.Routing.Partition(keyspace.Span{})
 	parts := make([][]changedKey, len(routes))
-	err = runInParallel(ctx, len(routes), func(ctx context.Context, index int) (err error) {
-		span := routes[index].Span
-		parts[index], err = listChangedKeys(readState(ctx, span, r.record.Stored.Revision, true), readState(ctx, span, r.record.Limit.Revision, true))
-		return err
+	err = runInParallel(ctx, len(routes), func(ctx context.Context, index int) error {
+		readKeys := func(revision domain.Revision) paging.Pages {
+			return r.readState(ctx, fenced.Revision, routes[index].Span, revision, true)
+		}
+		return compareStates(readKeys(r.record.Stored.Revision), readKeys(r.record.Limit.Revision), func(change domain.KeyValue, followsChange bool) error {
+			parts[index] = append(parts[index], changedKey{strings.Clone(change.Key), followsChange})
+			return nil
+		})
 	})
 	if err != nil {
 		return 0, err
@@ -53,7 +54,9 @@ func (r *replayer) revertChanges(ctx context.Context) (domain.Revision, error) {
 		r.record.Limit.Revision, len(changed), r.record.Stored.Revision)
 	batches := slices.Collect(slices.Chunk(changed, revertBatchLength))
 	err = runInParallel(ctx, len(batches), func(ctx context.Context, index int) error {
-		versions, err := readFormerVersions(batches[index], func(span keyspace.Span) paging.Pages { return readState(ctx, span, r.record.Stored.Revision, false) })
+		versions, err := readFormerVersions(batches[index], func(span keyspace.Span) paging.Pages {
+			return r.readState(ctx, fenced.Revision, span, r.record.Stored.Revision, false)
+		})
 		if err != nil {
 			return err
 		}
@@ -72,51 +75,6 @@ func runInParallel(ctx context.Context, count int, run func(ctx context.Context,
 		group.Go(func() error { return run(ctx, index) })
 	}
 	return group.Wait()
-}
-
-// listChangedKeys returns the keys that only one of two states has, or that differ in their revision, in ascending order.
-func listChangedKeys(former, current paging.Pages) (changed []changedKey, err error) {
-	pullFormer, stopFormer := iter.Pull(iterateObjects(former, &err))
-	defer stopFormer()
-	pullCurrent, stopCurrent := iter.Pull(iterateObjects(current, &err))
-	defer stopCurrent()
-	left, hasLeft := pullFormer()
-	right, hasRight := pullCurrent()
-	for isPreviousChanged := false; (hasLeft || hasRight) && err == nil; {
-		key := right.Key
-		if hasLeft && (!hasRight || left.Key < key) {
-			key = left.Key
-		}
-		isInFormer, isInCurrent := hasLeft && left.Key == key, hasRight && right.Key == key
-		isChanged := isInFormer != isInCurrent || left.ModRevision != right.ModRevision
-		if isChanged {
-			changed = append(changed, changedKey{key, isPreviousChanged})
-		}
-		if isPreviousChanged = isChanged; isInFormer {
-			left, hasLeft = pullFormer()
-		}
-		if isInCurrent {
-			right, hasRight = pullCurrent()
-		}
-	}
-	return changed, err
-}
-
-// iterateObjects ends at an error of source, which it stores in *failure.
-func iterateObjects(source paging.Pages, failure *error) iter.Seq[domain.KeyValue] {
-	return func(yield func(domain.KeyValue) bool) {
-		for page, err := range source {
-			if err != nil {
-				*failure = err
-				return
-			}
-			for _, object := range page {
-				if !yield(object) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // readFormerVersions returns the version of each key that readSpan has, or else a tombstone.

@@ -4,6 +4,8 @@
 //
 //	loading    the ingest has no record yet. A command that starts now loads the cluster again.
 //	following  any command may continue from the record's Stored position. It raises Limit, stores, and raises Stored.
+//	skipping   the log does not continue Stored. The one command that has raised Limit stores the differences to a later
+//	           state, and raises Stored. If it fails, the next one loads the cluster again.
 //	promoting  Limit is final. A command stores the remainder, and finishes the ingest.
 //	reverting  no command could store the remainder, so Stored is final too. A command undoes the changes above it, and
 //	           finishes the ingest.
@@ -22,14 +24,12 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
-	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
@@ -56,31 +56,6 @@ type Options struct {
 	// MinRevision is as for restore.LoadCluster.
 	MinRevision domain.Revision
 	Reporter    paging.Reporter
-}
-
-// loadCluster replaces the cluster's data by the end of the archive, which must have archiveID unless that is zero.
-// It returns the ID of an ingest that it has begun also with an error.
-func (o Options) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) (ingestID uint64, err error) {
-	if err := restore.CheckEmpty(ctx, c); err != nil {
-		return 0, err
-	}
-	file, end, err := archive.Assembler{Archive: *o.Archive, Reporter: o.Reporter}.AssembleFile(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	if archiveID != 0 && end.ArchiveID != archiveID {
-		return 0, fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, end.ArchiveID)
-	}
-	loaded, err := restore.LoadFile(ctx, c, file, o.MinRevision, o.Reporter)
-	if err == nil {
-		position := end.ArchivePosition
-		_, err = loaded.AdvanceStandby(ctx, cluster.Standby{IngestID: loaded.ID, ArchiveID: end.ArchiveID, Stored: position, Limit: position})
-	}
-	if err == nil {
-		o.Reporter.ReportMessage("loaded and verified %d objects at %v", loaded.ObjectCount, end.Point)
-	}
-	return loaded.ID, err
 }
 
 // replayer stores the changes of an archive. It serves one goroutine.
@@ -147,7 +122,9 @@ func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 		r.position = batch.Destination
 		return nil
 	}
-	if err := r.checkSizes(ctx, batch.Changes); err != nil {
+	if r.record.IsSkipping {
+		return fmt.Errorf("%w for this standby, which is between two complete states", archive.ErrGap)
+	} else if err := r.checkSizes(ctx, batch.Changes); err != nil {
 		return err
 	} else if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
@@ -194,19 +171,4 @@ func (r *replayer) discardHistoryIfDue(ctx context.Context) error {
 	}
 	r.discardTime, r.storedByteCount = time.Now(), 0
 	return r.ingest.DiscardHistory(ctx, r.record.Stored.Revision)
-}
-
-// canLoadLaterBase reports whether a base of the archive is past replayErr, the failure of a replay.
-// A key that does not match is no reason for a load, since the key file may get it.
-func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool, error) {
-	if (!archive.IsDamage(replayErr) && !errors.Is(replayErr, archive.ErrGap)) || errors.Is(replayErr, encryption.ErrKeyMismatch) {
-		return false, nil
-	}
-	bases, err := r.Archive.ListBases(ctx)
-	if err != nil || !slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence }) {
-		return false, err
-	}
-	// A command that was paused may miss pruned segments which another one has stored.
-	err = r.advanceRecord(ctx, cluster.Standby{})
-	return err == nil && r.record.Stored.Sequence == r.position.Sequence, err
 }

@@ -91,6 +91,8 @@ func (c AdvanceStandby) apply(t *transaction) error {
 		return nil
 	case current.RevertRevision != 0:
 		return nil
+	case conflictsWithSkip(*current, next):
+		return NewError(ErrConflict, "standby %x has segment %d and the limit %d, which another command has changed", next.IngestID, current.Stored.Sequence, current.Limit.Sequence)
 	}
 	if next.Limit.Sequence < current.Limit.Sequence || (current.IsPromoting && !failpoint.IsEnabled("standby-advances-during-promotion")) {
 		next.Limit = current.Limit
@@ -98,9 +100,20 @@ func (c AdvanceStandby) apply(t *transaction) error {
 	if next.Stored.Sequence < current.Stored.Sequence {
 		next.Stored = current.Stored
 	}
+	next.IsSkipping = (next.IsSkipping || current.IsSkipping) && next.Stored.Sequence < next.Limit.Sequence
 	if next.IsPromoting = next.IsPromoting || current.IsPromoting; !next.IsPromoting || next.Stored.Revision >= next.Limit.Revision {
 		next.RevertRevision = 0
 	}
 	t.Standby = &next
 	return nil
+}
+
+// conflictsWithSkip reports whether next would mix the changes of a skip with any others.
+func conflictsWithSkip(current, next cluster.Standby) bool {
+	if !current.IsSkipping {
+		return next.IsSkipping && (current.IsPromoting || next.Stored.Sequence != current.Stored.Sequence || current.Stored.Sequence != current.Limit.Sequence)
+	} else if next.IsSkipping {
+		return next.Limit.Sequence != current.Limit.Sequence
+	}
+	return next.Limit.Sequence > current.Stored.Sequence
 }

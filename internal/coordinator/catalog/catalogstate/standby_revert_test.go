@@ -30,3 +30,29 @@ func TestStandbyIsEitherCompletedOrReverted(t *testing.T) {
 		require.Equal(t, steps.expected, *state.GetStandby(), name)
 	}
 }
+
+func TestSkipOfAStandbyExcludesAllOtherChanges(t *testing.T) {
+	state := newBackupTransaction()
+	advanceStandby := func(stored, limit uint64, isSkipping bool) error {
+		return AdvanceStandby{Standby: cluster.Standby{
+			IngestID: 5, Stored: cluster.ArchivePosition{Sequence: stored}, Limit: cluster.ArchivePosition{Sequence: limit}, IsSkipping: isSkipping,
+		}}.apply(state)
+	}
+	require.NoError(t, BeginIngest{ID: 5}.apply(state))
+	require.NoError(t, advanceStandby(1, 2, false))
+	require.ErrorIs(t, advanceStandby(1, 9, true), ErrConflict, "a segment is partly stored")
+	require.NoError(t, advanceStandby(2, 2, false))
+	require.ErrorIs(t, advanceStandby(1, 9, true), ErrConflict, "the differences are to another state")
+	for range 2 {
+		require.NoError(t, advanceStandby(2, 9, true))
+	}
+	require.ErrorIs(t, advanceStandby(2, 3, false), ErrConflict)
+	require.ErrorIs(t, advanceStandby(2, 10, true), ErrConflict)
+	require.NoError(t, advanceStandby(2, 2, false))
+	require.True(t, state.GetStandby().IsSkipping)
+	for range 2 {
+		require.NoError(t, advanceStandby(9, 9, true))
+	}
+	require.False(t, state.GetStandby().IsSkipping)
+	require.NoError(t, advanceStandby(9, 10, false))
+}

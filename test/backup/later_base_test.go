@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+func TestStandbyStaysPromotableWhileItLoadsALaterBase(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	changeKeys := func(suffix string) {
+		log.putValue("created"+suffix, "")
+		log.putValue("updated", suffix)
+		log.deleteKey("deleted" + suffix)
+	}
+	for _, key := range []string{"deleted1", "deleted2", "unchanged", "updated"} {
+		log.putValue(key, "")
+	}
+	follower := standby.startProxiedCommand(t, nil, "restore", log.location, "--follow")
+	standby.waitForStandby(t, log.publishSegment())
+	changeKeys("1")
+	standby.waitForStandby(t, log.startChain())
+
+	// The follower is lost with the location, after it has stored the differences to the second base.
+	expected := maps.Clone(log.state)
+	follower.planInterruption(&interruption{isAfterCall: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.Store }})
+	changeKeys("2")
+	log.startChain()
+	follower.waitForInterruption(t)
+	standby.RequireSubcommand(t, "restore", "--promote")
+	actual := standby.readState(t, 0)
+	for _, key := range []string{"updated", "deleted2"} {
+		reverted := expected[key]
+		reverted.ModRevision = actual[key].ModRevision
+		expected[key] = reverted
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestPromotionLoadsALaterBaseThatHasAnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	log.putValue(secretKey, "survives the recovery")
+	state, object := log.state[secretKey], log.objects[secretKey]
+	log.putValue(secretKey, "lost in the recovery")
+	log.publishSegment()
+	log.state[secretKey], log.objects[secretKey] = state, object
+	log.putValue("later", "")
+	log.startChain()
+	require.Contains(t, standby.requirePromotion(t, log.location), "has returned key")
+	require.Equal(t, log.state, standby.readState(t, 0))
+}
