@@ -74,15 +74,11 @@ func TestRepeatedPromotionStoresTheRemainingSegments(t *testing.T) {
 	log.publishSegment()
 
 	// The load that lifts the limit is interrupted too.
-	promotion := standby.startSubcommand(t, "restore", log.location, "--promote")
-	waitForOutput(t, promotion, "replacing an unfinished restore")
-	harness.WaitUntil(t, "the load has begun", func() error {
-		if err := unfinished.Cluster.Refresh(t.Context()); err != nil || unfinished.Cluster.State.IngestID == unfinished.ID {
-			return fmt.Errorf("the ingest is unchanged: %w", err)
-		}
-		return nil
-	})
-	promotion.Kill()
+	standby.startProxiedCommand(t, &interruption{isAfterCall: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.Begin }},
+		"restore", log.location, "--promote").waitForInterruption(t)
+	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
+	require.Zero(t, follower.WaitForExit(t))
+	require.Contains(t, follower.ReadLog(t), "a promotion has begun")
 	require.Error(t, unfinished.FinishWithoutHistory(t.Context(), record.Limit.Ceiling), "the first command resumes")
 	for range 2 {
 		require.Contains(t, standby.requirePromotion(t, log.location), "does not end with a clean stop")

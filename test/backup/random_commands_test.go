@@ -379,7 +379,7 @@ func (s *commandScenario) interruptEarlyPromotion() {
 	s.interruptPromotion(planned, hasLocation)
 }
 
-// promoteStandby interrupts some promotions, and then requires success. Only a concurrent load by a follower may fail one attempt.
+// promoteStandby interrupts some promotions, and then requires success.
 func (s *commandScenario) promoteStandby(hasLocation bool, minRevision int64) {
 	operations := []ingest.Operation{ingest.AdvanceStandby, ingest.Store, ingest.Begin, ingest.Fence, ingest.Finish}
 	for range s.random.IntN(3) {
@@ -395,9 +395,8 @@ func (s *commandScenario) promoteStandby(hasLocation bool, minRevision int64) {
 		return false
 	}}
 	promotion := s.startPromotion(observer, hasLocation)
-	if promotion.WaitForExit(s.t) != 0 {
-		require.Regexp(s.t, "has (been promoted, aborted or )?replaced|another restore or import", promotion.ReadLog(s.t))
-		promotion = s.startPromotion(observer, hasLocation)
+	for startTime := time.Now(); hasLocation && !promotion.HasExited() && time.Since(startTime) < harness.Timeout; time.Sleep(time.Second) {
+		s.restartFollower()
 	}
 	require.Zero(s.t, promotion.WaitForExit(s.t), promotion.ReadLog(s.t))
 	resumeCommands(s.pausedPromotions)

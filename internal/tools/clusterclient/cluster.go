@@ -34,6 +34,8 @@ const (
 type Cluster struct {
 	// Checklist may be replaced before the first operation.
 	Checklist *checklist.Checklist
+	// IsPromotion may be set before the first operation. It marks the ingests that the command begins; see restore.IsPromotionIngest.
+	IsPromotion bool
 	// State and Revision are as of Connect or the last Refresh, which had them at RevisionTime.
 	State        *cluster.State
 	Revision     domain.Revision

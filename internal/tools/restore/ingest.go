@@ -25,9 +25,19 @@ type Ingest struct {
 	ID      uint64
 }
 
+// minPromotionNonce starts the nonces of promotions. The ID is the only mark that the catalog records in the step that begins an ingest.
+const minPromotionNonce uint32 = 0xffff_0000
+
+// IsPromotionIngest reports whether a promotion has begun the ingest id.
+func IsPromotionIngest(id uint64) bool { return uint32(id) >= minPromotionNonce }
+
 // beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.
 func beginIngest(ctx context.Context, c *clusterclient.Cluster) (Ingest, error) {
-	id := ingest.NewID(c.State.IngestID, rand.Uint32())
+	nonce := rand.Uint32N(minPromotionNonce)
+	if c.IsPromotion {
+		nonce |= minPromotionNonce
+	}
+	id := ingest.NewID(c.State.IngestID, nonce)
 	_, err := c.CallGateway(ctx, ingest.Request{Operation: ingest.Begin, ID: id, PreviousID: c.State.IngestID})
 	return Ingest{c, id}, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
 const (
@@ -66,6 +67,8 @@ func (f *follower) runSession(ctx context.Context) error {
 	switch {
 	case state.GetFormatVersion() < codec.Version6:
 		return fmt.Errorf("a standby needs format version %d; run `kshard finish-upgrade`", codec.Version6)
+	case state.IsIngesting && record == nil && restore.IsPromotionIngest(state.IngestID):
+		return errPromoting
 	case f.ingestID != 0 && state.IngestID != f.ingestID:
 		return errReplaced
 	case (f.ingestID != 0 && !state.IsIngesting) || (record != nil && record.IsPromoting):

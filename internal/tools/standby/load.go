@@ -23,7 +23,7 @@ import (
 // skipBatchBytes is the size of the differences that a skip stores at once.
 const skipBatchBytes = 16 << 20
 
-// errSkipFailed marks a failure after which only a load can advance the standby.
+// errSkipFailed marks a failure after which loadCluster may be called again.
 var errSkipFailed = errors.New("store the differences to the later base")
 
 // canLoadLaterBase reports whether a base of the archive is past replayErr, the failure of a replay.
@@ -84,9 +84,9 @@ func (r *replayer) skipToFile(ctx context.Context, file *backup.File, end archiv
 	if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
 	} else if err := r.advanceRecord(ctx, cluster.Standby{Limit: end.ArchivePosition, IsSkipping: true}); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errSkipFailed, err)
 	} else if !r.record.IsSkipping || r.record.Limit.Sequence != end.Sequence {
-		return errPromoting
+		return fmt.Errorf("%w: %w", errSkipFailed, errPromoting)
 	}
 	var expected paging.SetDigest
 	changeCount, err := r.storeDifferences(ctx, paging.ObservePages(file.ReadPages(paging.StoredValues), expected.AddVersions), end)

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,23 +34,34 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 		return archive.Point{}, err
 	}
 	defer c.Close()
-	// The second load replaces the data, after a skip has failed.
-	const maxLoadCount = 2
+	c.IsPromotion = true
+	// A follower may win a skip and then a load, which the next load takes over for good.
+	const maxLoadCount = 3
 	for loadCount := 0; ; loadCount++ {
 		position, err := promoteCluster(ctx, options, c)
 		if _, needsLoad := errors.AsType[loadRequiredError](err); !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
 			return archive.Point{ArchivePosition: position}, err
 		}
 		options.Reporter.ReportMessage("warning: %v; loading the whole backup", err)
-		if _, err = options.loadCluster(ctx, c, c.State.Standby.ArchiveID); errors.Is(err, errSkipFailed) && !errors.Is(err, errUnverified) {
-			options.Reporter.ReportMessage("warning: %v", err)
-		} else if err != nil {
-			return archive.Point{}, err
-		}
-		if err := c.Refresh(ctx); err != nil {
+		if err := options.loadForPromotion(ctx, c); err != nil {
 			return archive.Point{}, err
 		}
 	}
+}
+
+// loadForPromotion refreshes c. It returns nil also after a failure that another load can overcome.
+func (o Options) loadForPromotion(ctx context.Context, c *clusterclient.Cluster) error {
+	previousID := c.State.IngestID
+	ingestID, err := o.loadCluster(ctx, c, c.State.Standby.ArchiveID)
+	if refreshErr := c.Refresh(ctx); refreshErr != nil || err == nil {
+		return cmp.Or(err, refreshErr)
+	}
+	isReplacedByFollower := c.State.IngestID != cmp.Or(ingestID, previousID) && !restore.IsPromotionIngest(c.State.IngestID)
+	if errors.Is(err, errUnverified) || (!isReplacedByFollower && !errors.Is(err, errSkipFailed)) {
+		return err
+	}
+	o.Reporter.ReportMessage("warning: %v", err)
+	return nil
 }
 
 func promoteCluster(ctx context.Context, options Options, c *clusterclient.Cluster) (position cluster.ArchivePosition, err error) {

@@ -2,7 +2,8 @@
 //
 // A standby is an ingest that does not finish, with a cluster.Standby record in the catalog:
 //
-//	loading    the ingest has no record yet. A command that starts now loads the cluster again.
+//	loading    the ingest has no record yet. A command that starts now loads the cluster again, but a follower
+//	           leaves the load of a promotion alone.
 //	following  any command may continue from the record's Stored position. It raises Limit, stores, and raises Stored.
 //	skipping   the log does not continue Stored. The one command that has raised Limit stores the differences to a later
 //	           state, and raises Stored. If it fails, the next one loads the cluster again.
