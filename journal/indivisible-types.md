@@ -18,4 +18,4 @@ No automatic action cuts one, commands need `--allow-unsafe-split`, status repor
 
 **Cost.** Each of these types is limited to one shard. Leases take 30% of the reference load's writes, so the scripts that measure several times that load pass the override.
 
-**Open.** Pods, claims and Secrets must be divisible, so [N623](bugs/N623-stalled-informer-deletes-orphans.md), [N624](bugs/N624-stalled-pod-informer-exceeds-quota.md) and [N705](bugs/N705-partial-pod-outage-duplicates-pods.md) remain for them.
+**Open.** Pods, claims and Secrets must be divisible, so [N623](bugs/N623-stalled-informer-deletes-orphans.md) and [N624](bugs/N624-stalled-pod-informer-exceeds-quota.md) remain for them.

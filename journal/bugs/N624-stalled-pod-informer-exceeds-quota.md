@@ -14,5 +14,8 @@
 
 `stalled-pod-informer-duplicates-pods.py` has the same outage and cause. It scales a ReplicaSet to 10 and creates a Job of one pod. After 310 s, when the controllers' expectations have expired,
 it scales to 11 and annotates the Job. The ReplicaSet then has 21 pods and the Job 2. With the shard running, they have 11 and 1. Without an update of the owner, no duplicate appeared in 425 s.
+
+## State
+
 - **Why it is open:** the type must be divisible, and [no known option](../indivisible-types.md) keeps P3 and P5. The balancer and `split --parts` now cut only a type that cannot move as a whole.
 - **Test:** `TestKnownIssueWatchMissesWritesOfAHealthyShard` (gateway) is the expected failure.

@@ -75,6 +75,26 @@ func TestImportFencesMemberThatWasDownAtTheCutover(t *testing.T) {
 	putValue(t, harness.NewClient(t, []string{stoppedURL}), getPodKey(0), "after the return")
 }
 
+// Before 3.6, a NOSPACE alarm that follows the fence would replace it.
+func TestImportRaisesTheQuotaAlarmOfANearlyFullEtcdBeforeTheFence(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t, "--quota-backend-bytes=1048576"), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	source := harness.NewClient(t, []string{endpoint})
+	putValue(t, source, getPodKey(0), "value")
+	var earlierAlarms atomic.Pointer[clientv3.AlarmResponse]
+	running := startImport(t, cluster, startProxy(t, harness.DialWithStaticWindows(t, endpoint), func(method string, request []byte) []byte {
+		if isActivation(method, request) {
+			response, _ := source.AlarmList(t.Context()) // A failure leaves earlierAlarms nil.
+			earlierAlarms.CompareAndSwap(nil, response)
+		}
+		return request
+	}))
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
+	require.Contains(t, fmt.Sprint(earlierAlarms.Load()), "NOSPACE")
+	require.Equal(t, listObjects(t, source, 0), listObjects(t, harness.NewClient(t, cluster.Endpoints), 0))
+}
+
 func isActivation(method string, message []byte) bool {
 	var request pb.AlarmRequest
 	return method == pb.Maintenance_Alarm_FullMethodName && proto.Unmarshal(message, &request) == nil && request.Action == pb.AlarmRequest_ACTIVATE

@@ -125,6 +125,9 @@ func (i *importer) checkComparison(ctx context.Context) error {
 // checkQuietPeriod returns nil if clients could write to the source for period, and have not. It only spares
 // a running API server the fence: no write depends on it.
 func (i *importer) checkQuietPeriod(period time.Duration) error {
+	if i.fence == fenceActive { // It may have provoked the NOSPACE alarm.
+		period = 0
+	}
 	switch availability := i.monitor.getAvailability(); {
 	case !availability.isAvailable():
 		return fmt.Errorf("%w until etcd accepts writes, without which a running API server cannot be detected: %w",

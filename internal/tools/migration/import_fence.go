@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -67,6 +68,18 @@ func (e *Etcd) changeFence(ctx context.Context, ingestID uint64, action pb.Alarm
 	return attemptCount, err
 }
 
+// provokeQuotaAlarm makes etcd raise its NOSPACE alarm now if a later request could. Before 3.6, etcd enforces only the type
+// of alarm that became active last, and NOSPACE allows deletes. The quota covers a branch of a transaction that does not run.
+func (e *Etcd) provokeQuotaAlarm(ctx context.Context) {
+	// The first size is just below etcd's default request limit. The second is for a lower limit.
+	for _, valueBytes := range []int{1530 << 10, 0} {
+		isNever := clientv3.Compare(clientv3.Version(fenceProbeKey), "<", 0)
+		if _, err := e.commitIf(ctx, []clientv3.Cmp{isNever}, clientv3.OpPut(fenceProbeKey, strings.Repeat("x", valueBytes))); err == nil {
+			return
+		}
+	}
+}
+
 func (e *Etcd) removeFence(ctx context.Context, ingestID uint64) error {
 	if _, err := e.changeFence(ctx, ingestID, pb.AlarmRequest_DEACTIVATE); err != nil {
 		return fmt.Errorf("disarm the import's alarm: %w", err)
@@ -122,6 +135,7 @@ func (i *importer) activateFence(ctx context.Context) (err error) {
 	if i.isReplaced(checkContext) {
 		return ingest.ErrReplaced
 	}
+	i.source.provokeQuotaAlarm(ctx)
 	i.fence = fenceRequested
 	i.reporter.ReportMessage("making etcd read-only with its CORRUPT alarm; if this command is killed, `kshard import --abort` with the same flags reverts that")
 	if i.fenceAttemptCount, err = i.source.changeFence(ctx, i.ingest.ID, pb.AlarmRequest_ACTIVATE); err != nil {
