@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/kubernetes"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -27,21 +26,21 @@ import (
 
 const drainDelay = time.Second
 
-// Factory creates the stores of an API server. The watches of all types share one connection to each gateway, which
-// stays open until the process exits. It is safe for concurrent use.
+// Factory creates the stores of an API server. The watches of all types share three connections to each gateway, which
+// stay open until the process exits. It is safe for concurrent use.
 type Factory struct {
 	egressLookup egressselector.Lookup
 	draining     chan struct{}
 
 	mutex            sync.Mutex
-	clientsByServers map[string]*clientv3.Client
+	clientsByServers map[string]*storeclient.Clients
 	// coreStores maps each schema.GroupResource of the core group to its *Store.
 	coreStores sync.Map
 }
 
 // NewFactory returns a factory whose stores open their connections through egressLookup, which may be nil.
 func NewFactory(egressLookup egressselector.Lookup) *Factory {
-	return &Factory{egressLookup: egressLookup, draining: make(chan struct{}), clientsByServers: map[string]*clientv3.Client{}}
+	return &Factory{egressLookup: egressLookup, draining: make(chan struct{}), clientsByServers: map[string]*storeclient.Clients{}}
 }
 
 // StartDrain is a pre-shutdown hook. It gives the watches drainDelay to send a bookmark.
@@ -73,7 +72,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 ) (storage.Interface, factory.DestroyFunc, error) {
 	config := *sharedConfig
 	config.Transport.EgressLookup = f.egressLookup
-	client, err := f.getClient(config.Transport)
+	clients, err := f.getClients(config.Transport)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -86,7 +85,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	if reportsCorruptObjects {
 		transformer, decoder = etcd3.WithCorruptObjErrorHandlingTransformer(transformer), etcd3.WithCorruptObjErrorHandlingDecoder(decoder)
 	}
-	listClient := &kubernetes.Client{Client: client}
+	listClient := &kubernetes.Client{Client: clients.Bulk}
 	listClient.Kubernetes = listClient
 	var upstream splitStore
 	// This store starts no goroutine, and does not own its client.
@@ -103,7 +102,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	decorated := NewStore(ctx, upstream, Config{
-		Client: client, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList, Draining: f.draining,
+		Clients: clients, KeyPrefix: config.Prefix, ResourcePrefix: resourcePrefix, NewList: newList, Draining: f.draining,
 		ObjectType: &ObjectType{Resource: config.GroupResource, Transformer: transformer, Codec: config.Codec, NewObject: newObject, GetAttributes: getAttributes},
 	})
 	if config.GroupResource.Group == "" {
@@ -134,16 +133,16 @@ func (f *Factory) FindStore(resource schema.GroupResource) (*Store, error) {
 	return store.(*Store), nil
 }
 
-func (f *Factory) getClient(transport storagebackend.TransportConfig) (*clientv3.Client, error) {
+func (f *Factory) getClients(transport storagebackend.TransportConfig) (*storeclient.Clients, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	servers := strings.Join(transport.ServerList, ",")
 	if f.clientsByServers[servers] == nil {
-		client, err := storeclient.Connect(transport)
+		clients, err := storeclient.ConnectClients(transport)
 		if err != nil {
 			return nil, err
 		}
-		f.clientsByServers[servers] = client
+		f.clientsByServers[servers] = clients
 	}
 	return f.clientsByServers[servers], nil
 }

@@ -8,10 +8,13 @@ import (
 	"math"
 	"path"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
@@ -19,21 +22,34 @@ import (
 	"k8s.io/apiserver/pkg/util/flowcontrol"
 	"k8s.io/utils/ptr"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/clientstream"
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
 	"github.com/rovana-cloud/kshard/apiserver/internal/selector"
 	"github.com/rovana-cloud/kshard/apiserver/internal/sharedwatch"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
 )
 
-const maxListAttempts = 3
+const (
+	maxListAttempts = 3
+	// The intervals of progress bound the age of a bookmark's revision in a range without changes. The Node authorizer
+	// trusts only recent bookmarks of pods.
+	progressInterval, podProgressInterval = 20 * time.Second, 2 * time.Second
+)
+
+// processBudget has limits in bytes of live heap, each of which takes three bytes of the process at the default GOGC.
+var processBudget = memorybudget.New(96<<20, 96<<20)
+
+// WrapClient returns the Config.Clients that send all calls through client.
+func WrapClient(client *clientv3.Client) *storeclient.Clients { return storeclient.WrapClient(client) }
 
 // ObjectType describes the stored values of a store.
 type ObjectType = storedobject.Type
 
 // Config must describe the same keys and values as the upstream store.
 type Config struct {
-	// Client carries the snapshots and changes of watches.
-	Client *clientv3.Client
+	// Clients carry the snapshots and changes of watches.
+	Clients *storeclient.Clients
 	// KeyPrefix is the value of --etcd-prefix, and ResourcePrefix follows it in each key.
 	KeyPrefix, ResourcePrefix string
 	ObjectType                *ObjectType
@@ -51,15 +67,24 @@ type Store struct {
 
 // NewStore decorates upstream, an etcd3 store. Its watches end with ctx.
 func NewStore(ctx context.Context, upstream storage.Interface, config Config) *Store {
+	interval := progressInterval
+	if config.ObjectType.Resource == corev1.Resource("pods") {
+		interval = podProgressInterval
+	}
 	source := struct {
 		storage.Interface
-		storeclient.Reader
-	}{upstream, storeclient.Reader{Client: config.Client}}
-	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, config.Draining)}
+		*storeclient.Reader
+	}{upstream, storeclient.NewReader(config.Clients, interval)}
+	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, processBudget, config.Draining)}
 }
 
 // Watch implements storage.Interface.
 func (s *Store) Watch(ctx context.Context, key string, options storage.ListOptions) (watch.Interface, error) {
+	return s.WatchWithBookmarkInterval(ctx, key, options, 0)
+}
+
+// WatchWithBookmarkInterval is Watch with another interval of bookmarks, unless bookmarkInterval is 0.
+func (s *Store) WatchWithBookmarkInterval(ctx context.Context, key string, options storage.ListOptions, bookmarkInterval time.Duration) (watch.Interface, error) {
 	if options.ProgressNotify || options.RecordTimestamps { // No HTTP client can set these.
 		return s.Interface.Watch(ctx, key, options)
 	}
@@ -74,16 +99,23 @@ func (s *Store) Watch(ctx context.Context, key string, options storage.ListOptio
 	sendsSnapshot := ptr.Deref(options.SendInitialEvents, revision == 0)
 	if revision == 0 && !sendsSnapshot {
 		// The start must precede each write that the client makes after this call.
-		if revision, err = s.GetCurrentResourceVersion(ctx); err != nil {
+		if revision, err = s.GetCurrentResourceVersion(ctx); storeclient.IsTransient(err) {
+			return nil, apierrors.NewTooManyRequests(err.Error(), 1)
+		} else if err != nil {
 			return nil, err
 		}
 	}
-	// A watch that waits for an unreachable shard must not hold a seat of priority and fairness.
-	flowcontrol.WatchInitialized(ctx)
-	return s.hub.Watch(ctx, sharedwatch.Request{
+	if !sendsSnapshot { // Otherwise the watcher releases the seat of priority and fairness.
+		flowcontrol.WatchInitialized(ctx)
+	}
+	request := sharedwatch.Request{
 		Keys: keys, Predicate: options.Predicate, Revision: int64(min(revision, math.MaxInt64)), SendsSnapshot: sendsSnapshot,
-		MarksSnapshotEnd: ptr.Deref(options.SendInitialEvents, false) && options.Predicate.AllowWatchBookmarks,
-	}), nil
+		MarksSnapshotEnd: ptr.Deref(options.SendInitialEvents, false) && options.Predicate.AllowWatchBookmarks, BookmarkInterval: bookmarkInterval,
+	}
+	if stream := clientstream.FindStream(ctx); stream != nil {
+		request.Client = stream
+	}
+	return s.hub.Watch(ctx, request), nil
 }
 
 func (s *Store) convertKey(key string, isRecursive bool) (storeclient.Range, error) {

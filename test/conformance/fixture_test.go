@@ -100,7 +100,7 @@ func newFixture(t *testing.T, endpoints []string, keyPrefix string, dialOptions 
 func (f *fixture) installShim(t *testing.T) {
 	f.hasShim = true
 	f.Interface = shim.NewStore(t.Context(), f.Interface, shim.Config{
-		Client: f.client.Client, KeyPrefix: f.keyPrefix, ResourcePrefix: "/pods/",
+		Clients: shim.WrapClient(f.client.Client), KeyPrefix: f.keyPrefix, ResourcePrefix: "/pods/",
 		ObjectType: &shim.ObjectType{
 			Resource: podResource, Transformer: f.transformer, Codec: f.codec,
 			NewObject: func() runtime.Object { return &example.Pod{} }, GetAttributes: getPodAttributes,

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net/http"
 
 	apiextensionsserver "k8s.io/apiextensions-apiserver/pkg/apiserver"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -18,6 +19,7 @@ import (
 	controlplaneserver "k8s.io/kubernetes/pkg/controlplane/apiserver"
 	"k8s.io/kubernetes/pkg/generated/openapi"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/clientstream"
 	"github.com/rovana-cloud/kshard/apiserver/internal/failover"
 	"github.com/rovana-cloud/kshard/apiserver/internal/listers"
 	"github.com/rovana-cloud/kshard/apiserver/internal/nodegraph"
@@ -43,11 +45,16 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	}
 	// With --egress-selector-config-file, upstream has replaced the lookup. The allocators and the leases use this copy.
 	storageFactory.StorageConfig.Transport.EgressLookup = egressLookup
+	listener := &clientstream.Listener{Listener: generic.SecureServing.Listener}
+	generic.SecureServing.Listener = listener
 	if !serverOptions.EnableAggregatorRouting {
 		storeListers.RegisterEndpointSliceInformer(informers)
 	}
 	informers = storeListers.WrapFactory(informers)
 	if storeListers.PodHandler != nil {
+		if err := storeListers.IndexVolumes(informers); err != nil {
+			return nil, err
+		}
 		generic.Authorization.Authorizer = nodegraph.NewAuthorizer(ctx, generic.Authorization.Authorizer, storeListers.PodHandler, storeListers)
 	}
 
@@ -75,6 +82,11 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 		&config.Aggregator.GenericConfig.RESTOptionsGetter,
 	} {
 		*getter = stores.WrapGetter(*getter)
+	}
+	// Only the aggregator's filters run. It passes requests to the handlers inside those of the other servers.
+	buildFilters := config.Aggregator.GenericConfig.BuildHandlerChainFunc
+	config.Aggregator.GenericConfig.BuildHandlerChainFunc = func(handler http.Handler, serverConfig *server.Config) http.Handler {
+		return buildFilters(listener.WrapHandler(handler), serverConfig)
 	}
 	return config, nil
 }

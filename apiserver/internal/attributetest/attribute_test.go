@@ -45,6 +45,9 @@ func getSelectableFields(object runtime.Object, metadata metav1.Object) fields.S
 // compareAttributes requires that each attribute of stored is unknown or as expected. It adds the others to known.
 func compareAttributes(t *testing.T, stored []byte, labels map[string]string, expectedFields fields.Set, known map[kubeobject.Attribute]bool) {
 	view := kubeobject.NewView(stored)
+	if allLabels, isKnown := view.ReadLabels(); isKnown {
+		require.True(t, maps.Equal(labels, allLabels), "the labels of %q are %v, expected %v", stored, allLabels, labels)
+	}
 	for _, name := range append(slices.Collect(maps.Keys(labels)), "", "app", "a", "b") {
 		attribute := kubeobject.Attribute{IsLabel: true, Name: name}
 		if value, presence := view.GetAttribute(attribute); presence != kubeobject.Unknown {

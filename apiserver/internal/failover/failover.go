@@ -83,7 +83,7 @@ func Start(ctx context.Context, config storagebackend.TransportConfig) (egressse
 	for _, endpoint := range config.ServerList {
 		probeConfig := config
 		probeConfig.ServerList = []string{endpoint}
-		client, err := storeclient.Connect(probeConfig)
+		client, err := storeclient.Connect(probeConfig, storeclient.SmallReadBytes)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,7 @@ import (
 type Listers struct {
 	findStore      StoreFinder
 	loopbackClient kubernetes.Interface
+	volumes        cache.Indexer
 	// PodHandler is the Node authorizer's handler of pod events. It is set while the server is configured, and stays
 	// nil without that authorizer.
 	PodHandler cache.ResourceEventHandler

@@ -3,6 +3,7 @@ package listers
 import (
 	"context"
 	"iter"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -29,11 +30,11 @@ func (l *Listers) ListNodePods(ctx context.Context, nodeName, namespace string) 
 	return pods, nil
 }
 
-// WatchNodePods yields the current pods of a node, a bookmark, and then their changes and a bookmark each minute.
+// WatchNodePods yields the current pods of a node, a bookmark, and then their changes and a bookmark in each bookmarkInterval.
 // Each object is a *corev1.Pod. The sequence ends with an error or with ctx.
-func (l *Listers) WatchNodePods(ctx context.Context, nodeName string) iter.Seq2[watch.Event, error] {
+func (l *Listers) WatchNodePods(ctx context.Context, nodeName string, bookmarkInterval time.Duration) iter.Seq2[watch.Event, error] {
 	return func(yield func(watch.Event, error) bool) {
-		watcher, err := l.startPodWatch(ctx, nodeName)
+		watcher, err := l.startPodWatch(ctx, nodeName, bookmarkInterval)
 		if err != nil {
 			yield(watch.Event{}, err)
 			return
@@ -52,12 +53,21 @@ func (l *Listers) WatchNodePods(ctx context.Context, nodeName string) iter.Seq2[
 	}
 }
 
-func (l *Listers) startPodWatch(ctx context.Context, nodeName string) (watch.Interface, error) {
+func (l *Listers) startPodWatch(ctx context.Context, nodeName string, bookmarkInterval time.Duration) (watch.Interface, error) {
 	store, err := l.findStore(corev1.Resource(podResource))
 	if err != nil {
 		return nil, err
 	}
 	options := newListOptions(store, selectNode(nodeName))
 	options.SendInitialEvents, options.Predicate.AllowWatchBookmarks = new(true), true
-	return store.Watch(ctx, store.Config.ResourcePrefix, options)
+	return store.WatchWithBookmarkInterval(ctx, store.Config.ResourcePrefix, options, bookmarkInterval)
+}
+
+// ReadPodRevision returns a revision at or above those of all acknowledged writes of pods. It depends on no shard.
+func (l *Listers) ReadPodRevision(ctx context.Context) (uint64, error) {
+	store, err := l.findStore(corev1.Resource(podResource))
+	if err != nil {
+		return 0, err
+	}
+	return store.GetCurrentResourceVersion(ctx)
 }

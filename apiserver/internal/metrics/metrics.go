@@ -15,6 +15,8 @@ var (
 	WatchDecodes   = registerCounter("watch_decodes_total", "Objects decoded for watches.", "resource")
 	WatchEncodes   = registerCounter("watch_encodes_total", "Encodings of shared events.", "resource")
 	QueueOverflows = registerCounter("watch_overflows_total", "Times that a client watch fell behind its feed.", "resource")
+	StalledWatches = registerCounter("stalled_watches_total", "Watches that were aborted because their clients did not read.", "resource")
+	MemoryWaiters  = registerGauge("memory_waiters", "Watches that wait for memory to send initial or earlier events.")
 	GraphNodes     = registerGauge("authorizer_nodes", "Nodes whose pods the Node authorizer holds.")
 	Failovers      = registerCounter("failovers_total", "Times that the connections to an unresponsive gateway were closed.", "gateway")
 )

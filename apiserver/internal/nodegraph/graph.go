@@ -1,6 +1,7 @@
 package nodegraph
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 
@@ -12,7 +13,7 @@ import (
 // graph writes pods to upstream's graph, which has one vertex for each namespace and name.
 //
 // A name can have several holders at different revisions, as when a pod is created again on another node. The vertex
-// has the newest version that any of them has written, and exists until the last one releases it.
+// has the newest version that any of them has written, and exists until the last holder of that version's node releases it.
 type graph struct {
 	handler cache.ResourceEventHandler
 
@@ -21,8 +22,12 @@ type graph struct {
 }
 
 type vertex struct {
-	holderCount int
-	revision    uint64
+	// holderNodeNames has one element for each holder.
+	holderNodeNames []string
+	// nodeName and revision are those of the newest version. Upstream's graph has it if isWritten is set.
+	nodeName  string
+	revision  uint64
+	isWritten bool
 }
 
 // holder is the set of pods that one watch or request keeps in the graph. It is not safe for concurrent use.
@@ -48,10 +53,10 @@ func (h *holder) holdPod(pod *corev1.Pod) {
 	current := h.graph.vertices[name]
 	if _, isHeld := h.podNames[name]; !isHeld {
 		h.podNames[name] = struct{}{}
-		current.holderCount++
+		current.holderNodeNames = append(current.holderNodeNames, h.nodeName)
 	}
-	if revision := parseRevision(pod); revision > current.revision {
-		current.revision = revision
+	if revision := parseRevision(pod); revision > current.revision || revision == current.revision && !current.isWritten {
+		current.nodeName, current.revision, current.isWritten = h.nodeName, revision, true
 		h.graph.handler.OnAdd(pod, false) // Replaces the vertex and its edges.
 	}
 	h.graph.vertices[name] = current
@@ -65,15 +70,18 @@ func (h *holder) releasePod(name cache.ObjectName) {
 	h.graph.mutex.Lock()
 	defer h.graph.mutex.Unlock()
 	current := h.graph.vertices[name]
-	if current.holderCount--; current.holderCount > 0 {
-		h.graph.vertices[name] = current
-		return
+	index := slices.Index(current.holderNodeNames, h.nodeName)
+	current.holderNodeNames = slices.Delete(current.holderNodeNames, index, index+1)
+	if current.isWritten && !slices.Contains(current.holderNodeNames, current.nodeName) {
+		current.isWritten = false
+		// The handler ignores a pod without a node.
+		h.graph.handler.OnDelete(&corev1.Pod{
+			ObjectMeta: metav1.ObjectMeta{Namespace: name.Namespace, Name: name.Name}, Spec: corev1.PodSpec{NodeName: current.nodeName},
+		})
 	}
-	delete(h.graph.vertices, name)
-	// The handler ignores a pod without a node.
-	h.graph.handler.OnDelete(&corev1.Pod{
-		ObjectMeta: metav1.ObjectMeta{Namespace: name.Namespace, Name: name.Name}, Spec: corev1.PodSpec{NodeName: h.nodeName},
-	})
+	if h.graph.vertices[name] = current; len(current.holderNodeNames) == 0 {
+		delete(h.graph.vertices, name)
+	}
 }
 
 func (h *holder) releaseAllPods() {

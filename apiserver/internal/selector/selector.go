@@ -17,28 +17,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 )
 
-// Attribute names a label or a selectable field.
-type Attribute kubeobject.Attribute
-
-// GetValue returns "" for an absent attribute.
-func (a Attribute) GetValue(object *storedobject.Object) (string, error) {
-	if value, isKnown := object.ReadAttribute(kubeobject.Attribute(a)); isKnown {
-		return value, nil
-	}
-	decoded, err := object.Decode()
-	if err != nil {
-		return "", err
-	}
-	labelSet, fieldSet, err := decoded.GetAttributes()
-	if a.IsLabel {
-		return labelSet[a.Name], err
-	}
-	return fieldSet[a.Name], err
-}
-
-// term requires an attribute to have one of values.
+// term requires a label or field to have one of values. Without values, it requires a label to exist.
 type term struct {
-	attribute Attribute
+	attribute kubeobject.Attribute
 	values    []string
 }
 
@@ -47,7 +28,7 @@ type Selector struct {
 	predicate storage.SelectionPredicate
 	// terms are necessary conditions of predicate.
 	terms []term
-	// areTermsSufficient means that predicate selects each object that matches all terms.
+	// areTermsSufficient means that predicate selects each object that matches its labels and the terms of fields.
 	areTermsSufficient bool
 }
 
@@ -68,19 +49,21 @@ func New(predicate storage.SelectionPredicate) *Selector {
 	fieldRequirements := predicate.Field.Requirements()
 	for _, requirement := range fieldRequirements {
 		if requiresValue(requirement.Operator) {
-			s.terms = append(s.terms, term{Attribute{Name: requirement.Field}, []string{requirement.Value}})
-		}
-	}
-	labelRequirements, isSatisfiable := predicate.Label.Requirements()
-	for _, requirement := range labelRequirements {
-		// A term cannot tell an empty label from an absent one.
-		if values := requirement.ValuesUnsorted(); requiresValue(requirement.Operator()) && !slices.Contains(values, "") {
-			s.terms = append(s.terms, term{Attribute{IsLabel: true, Name: requirement.Key()}, values})
+			s.terms = append(s.terms, term{kubeobject.Attribute{Name: requirement.Field}, []string{requirement.Value}})
 		}
 	}
 	remainder := predicate
 	remainder.Label, remainder.Field = labels.Everything(), fields.Everything()
-	s.areTermsSufficient = isSatisfiable && remainder.Empty() && len(s.terms) > 0 && len(s.terms) == len(fieldRequirements)+len(labelRequirements)
+	s.areTermsSufficient = remainder.Empty() && len(s.terms) == len(fieldRequirements) && (len(s.terms) > 0 || predicate.Field.Empty())
+	labelRequirements, _ := predicate.Label.Requirements()
+	for _, requirement := range labelRequirements {
+		switch attribute, operator := (kubeobject.Attribute{IsLabel: true, Name: requirement.Key()}), requirement.Operator(); {
+		case requiresValue(operator):
+			s.terms = append(s.terms, term{attribute, requirement.ValuesUnsorted()})
+		case operator == selection.Exists || operator == selection.GreaterThan || operator == selection.LessThan:
+			s.terms = append(s.terms, term{attribute: attribute})
+		}
+	}
 	return s
 }
 
@@ -95,8 +78,18 @@ func (s *Selector) MatchObject(object *storedobject.Object) (bool, error) {
 	}
 	isDecided := s.areTermsSufficient
 	for _, term := range s.terms {
-		value, isKnown := object.ReadAttribute(kubeobject.Attribute(term.attribute))
+		if term.attribute.IsLabel {
+			continue
+		}
+		value, isKnown := object.ReadField(term.attribute.Name)
 		if isKnown && !slices.Contains(term.values, value) {
+			return false, nil
+		}
+		isDecided = isDecided && isKnown
+	}
+	if !s.predicate.Label.Empty() {
+		labelSet, isKnown := object.ReadLabels()
+		if isKnown && !s.predicate.Label.Matches(labelSet) {
 			return false, nil
 		}
 		isDecided = isDecided && isKnown

@@ -23,20 +23,54 @@ const (
 	changeOverheadBytes = 512
 	// decoderCount is the concurrency of decoding, which may call a KMS plugin or a conversion webhook.
 	decoderCount = 10
+	// expansionFactor estimates the memory of a decoded object and its encodings, in multiples of its stored size.
+	expansionFactor = 10
+	// maxGroupBytes bounds the stored bytes that a watcher decodes and sends before it waits for its client.
+	maxGroupBytes = 128 << 10
 )
 
 // change is one write. current is nil for a deletion, and previous for a creation.
 type change struct {
 	revision          int64
 	current, previous *storedobject.Object
-	byteCount         int
+	// byteCount is the stored size of both values, and objectBytes that of the larger one.
+	byteCount, objectBytes int
+}
+
+// estimateMemory returns the memory of changes once they have been sent.
+func estimateMemory(changes ...*change) (byteCount int) {
+	for _, c := range changes {
+		byteCount += c.byteCount + expansionFactor*c.objectBytes
+	}
+	return byteCount
+}
+
+// countGroup returns the number of leading changes that fit in maxGroupBytes, and at least one unless there is none.
+func countGroup(changes []*change) int {
+	byteCount := 0
+	for index, c := range changes {
+		if byteCount += changeOverheadBytes + c.objectBytes; byteCount > maxGroupBytes && index > 0 {
+			return index
+		}
+	}
+	return len(changes)
+}
+
+// countRevisions is countGroup, but does not split a revision.
+func countRevisions(changes []*change) int {
+	count := countGroup(changes)
+	for count < len(changes) && changes[count].revision == changes[count-1].revision {
+		count++
+	}
+	return count
 }
 
 func newChanges(ctx context.Context, objectType *storedobject.Type, events []*mvccpb.Event) []*change {
 	changes := make([]*change, len(events))
 	for index, event := range events {
 		key, revision := event.Kv.Key, event.Kv.ModRevision
-		c := &change{revision: revision, byteCount: changeOverheadBytes + len(event.Kv.Value) + len(event.PrevKv.GetValue())}
+		currentBytes, previousBytes := len(event.Kv.Value), len(event.PrevKv.GetValue())
+		c := &change{revision: revision, byteCount: changeOverheadBytes + currentBytes + previousBytes, objectBytes: max(currentBytes, previousBytes)}
 		if event.Type == mvccpb.PUT {
 			c.current = storedobject.New(ctx, objectType, key, event.Kv.Value, revision)
 		}
@@ -49,13 +83,13 @@ func newChanges(ctx context.Context, objectType *storedobject.Type, events []*mv
 	return changes
 }
 
-// decodeConcurrently calls decode for each change. The objects keep the results, including errors.
-func decodeConcurrently(ctx context.Context, changes []*change, decode func(*change)) {
-	if len(changes) == 1 {
-		decode(changes[0])
+// decodeConcurrently calls decode for each index below count, unless ctx ends.
+func decodeConcurrently(ctx context.Context, count int, decode func(index int)) {
+	if count == 1 {
+		decode(0)
 		return
 	}
-	workqueue.ParallelizeUntil(ctx, decoderCount, len(changes), func(index int) { decode(changes[index]) })
+	workqueue.ParallelizeUntil(ctx, decoderCount, count, decode)
 }
 
 // selectEvent returns the event that a watch with filter gets for the change. The object is nil if it gets none.
@@ -97,7 +131,7 @@ func convertError(err error) *metav1.Status {
 	case hasStatus:
 	case errors.Is(err, storeclient.ErrCompacted):
 		statusError = apierrors.NewResourceExpired("The resourceVersion for the provided watch is too old.")
-	case errors.Is(err, storeclient.ErrRefused):
+	case storeclient.IsTransient(err):
 		// After this status, an informer waits and resumes without a relist.
 		statusError = apierrors.NewTooManyRequests(err.Error(), 1)
 	default:

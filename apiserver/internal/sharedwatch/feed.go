@@ -2,9 +2,11 @@ package sharedwatch
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"k8s.io/apimachinery/pkg/util/sets"
 	etcdmetrics "k8s.io/apiserver/pkg/storage/etcd3/metrics"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/metrics"
@@ -12,12 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 )
 
-const (
-	// maxQueueBytes bounds the stored bytes that wait for one watcher.
-	maxQueueBytes = 2 << 20
-	// feedProgressInterval bounds the age of a bookmark's revision in a range without changes.
-	feedProgressInterval = 20 * time.Second
-)
+// maxRetainedQueueBytes bounds the stored bytes of a queue that has changes which the history has dropped.
+const maxRetainedQueueBytes = 64 << 10
 
 // feed is the shared store watch of a key range.
 type feed struct {
@@ -33,6 +31,8 @@ type feed struct {
 	revision      int64
 	history       history
 	subscriptions *selector.Index[*subscription]
+	// longQueues has the subscriptions with more than maxRetainedQueueBytes. The history has all their changes.
+	longQueues sets.Set[*subscription]
 }
 
 // subscription is the queue of one watcher. Its feed's mutex guards it.
@@ -47,7 +47,8 @@ type subscription struct {
 }
 
 func startFeed(hub *Hub, keys storeclient.Range, revision int64) *feed {
-	f := &feed{hub: hub, keys: keys, revision: revision, history: history{startRevision: revision}, subscriptions: selector.NewIndex[*subscription]()}
+	f := &feed{hub: hub, keys: keys, revision: revision, history: history{budget: hub.budget, startRevision: revision}}
+	f.subscriptions, f.longQueues = selector.NewIndex[*subscription](), sets.New[*subscription]()
 	f.ctx, f.cancel = context.WithCancelCause(hub.ctx)
 	go func() {
 		gauge := metrics.Feeds.WithLabelValues(hub.objectType.Resource.String())
@@ -62,68 +63,98 @@ func startFeed(hub *Hub, keys storeclient.Range, revision int64) *feed {
 }
 
 func (f *feed) readStore(revision int64) error {
-	trimTimer := time.AfterFunc(historyRetention, func() {
+	expireHistory := func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.history.trimEntries(time.Now())
-	})
-	defer trimTimer.Stop()
-	for batch, err := range f.hub.source.ReadChanges(f.ctx, f.keys, revision, feedProgressInterval) {
+		f.trimHistory(time.Now())
+	}
+	// The timer also returns the history of an ended feed to the budget.
+	var trimTimer *time.Timer
+	for batch, err := range f.hub.source.FollowChanges(f.ctx, f.keys, revision) {
 		if err != nil {
 			return err
 		}
 		// Watchers still decode queued changes after the feed has failed.
 		changes := newChanges(f.hub.ctx, f.hub.objectType, batch.Events)
-		f.decodeChanges(changes)
-		f.dispatchChanges(changes, batch.Revision)
-		trimTimer.Reset(historyRetention)
+		attributes := f.readAttributes(changes)
+		if f.ctx.Err() != nil {
+			return f.ctx.Err()
+		}
+		f.dispatchChanges(changes, attributes, batch.Revision)
+		if len(changes) > 0 && trimTimer == nil {
+			trimTimer = time.AfterFunc(historyRetention, expireHistory)
+		} else if len(changes) > 0 {
+			trimTimer.Reset(historyRetention)
+		}
 	}
 	return nil
 }
 
-// decodeChanges decodes what the current subscriptions need, so that dispatchChanges holds the mutex briefly.
-func (f *feed) decodeChanges(changes []*change) {
+// changeAttributes is what the index of subscriptions needs from the values of a change.
+type changeAttributes struct{ current, previous *selector.Attributes }
+
+// readAttributes does all parsing and decoding for dispatchChanges, which holds the mutex.
+func (f *feed) readAttributes(changes []*change) []changeAttributes {
+	if len(changes) == 0 {
+		return nil
+	}
 	f.mutex.Lock()
-	attributes, needsAllObjects := f.subscriptions.ListAttributes(), f.subscriptions.HasUnindexedMembers()
+	query := f.subscriptions.GetQuery()
 	f.mutex.Unlock()
-	decodeConcurrently(f.ctx, changes, func(c *change) {
-		if c.current != nil && needsAllObjects {
-			_, _ = c.current.Decode()
+	attributes := make([]changeAttributes, len(changes))
+	decodeConcurrently(f.ctx, len(changes), func(index int) {
+		c := changes[index]
+		if c.current != nil && query.HasUnindexedMembers {
+			_, _ = c.current.Decode() // The watchers repeat a failed attempt.
 		}
-		for _, attribute := range attributes {
-			if c.current != nil {
-				_, _ = attribute.GetValue(c.current)
-			}
-			if c.previous != nil {
-				_, _ = attribute.GetValue(c.previous)
-			}
-		}
+		attributes[index] = changeAttributes{query.ReadAttributes(c.current), query.ReadAttributes(c.previous)}
 	})
+	return attributes
 }
 
-func (f *feed) dispatchChanges(changes []*change, revision int64) {
+func (f *feed) dispatchChanges(changes []*change, attributes []changeAttributes, revision int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, c := range changes {
+	now := time.Now()
+	for index, c := range changes {
 		etcdmetrics.RecordEtcdEvent(f.hub.objectType.Resource)
-		f.subscriptions.VisitCandidates(func(s *subscription) { s.enqueueChange(c) }, c.current, c.previous)
+		memoryBytes := c.byteCount
+		f.subscriptions.VisitCandidates(func(s *subscription) {
+			memoryBytes = estimateMemory(c)
+			f.enqueueChange(s, c)
+		}, attributes[index].current, attributes[index].previous)
+		f.history.appendChange(c, memoryBytes, now)
 	}
-	f.history.appendChanges(changes, time.Now())
+	f.trimHistory(now)
 	f.revision = revision
 }
 
-func (s *subscription) enqueueChange(c *change) {
-	switch {
-	case s.overflowRevision != 0, len(s.queue) > 0 && s.queue[len(s.queue)-1] == c:
+func (f *feed) enqueueChange(s *subscription, c *change) {
+	if s.overflowRevision != 0 || len(s.queue) > 0 && s.queue[len(s.queue)-1] == c {
 		return
-	case s.byteCount >= maxQueueBytes:
-		s.queue, s.overflowRevision = nil, s.queue[0].revision
-	default:
-		s.queue, s.byteCount = append(s.queue, c), s.byteCount+c.byteCount
 	}
+	if s.queue, s.byteCount = append(s.queue, c), s.byteCount+c.byteCount; s.byteCount > maxRetainedQueueBytes {
+		f.longQueues.Insert(s)
+	}
+	s.wakeWatcher()
+}
+
+func (s *subscription) wakeWatcher() {
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
+	}
+}
+
+// trimHistory also drops the queues that would keep the trimmed changes in memory.
+func (f *feed) trimHistory(now time.Time) {
+	f.history.trimEntries(now)
+	for s := range f.longQueues {
+		if firstRevision := s.queue[0].revision; firstRevision <= f.history.startRevision {
+			s.queue, s.byteCount, s.overflowRevision = nil, 0, firstRevision
+			f.longQueues.Delete(s)
+			s.wakeWatcher()
+		}
 	}
 }
 
@@ -151,19 +182,32 @@ func (f *feed) readHistory(revision int64, filter *selector.Selector) ([]*change
 	return changes, s
 }
 
-// takeQueue returns the queued changes together with the revision through which they are complete.
+// takeQueue returns the first queued changes together with the revision through which they are complete.
 func (f *feed) takeQueue(s *subscription) (changes []*change, revision int64, hasOverflowed bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if s.overflowRevision != 0 {
 		return nil, s.overflowRevision - 1, true
 	}
-	changes, s.queue, s.byteCount = s.queue, nil, 0
-	return changes, f.revision, false
+	changes = slices.Clone(s.queue[:countRevisions(s.queue)])
+	for _, c := range changes {
+		s.byteCount -= c.byteCount
+	}
+	if s.byteCount <= maxRetainedQueueBytes {
+		f.longQueues.Delete(s)
+	}
+	clear(s.queue[:len(changes)])
+	if s.queue = s.queue[len(changes):]; len(s.queue) == 0 {
+		s.queue = nil
+		return changes, f.revision, false
+	}
+	s.wakeWatcher()
+	return changes, changes[len(changes)-1].revision, false
 }
 
 func (f *feed) endSubscription(s *subscription) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	s.removeFromIndex()
+	f.longQueues.Delete(s)
 }

@@ -1,57 +1,52 @@
 package sharedwatch
 
 import (
+	"slices"
 	"sort"
 	"time"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
 )
 
-const (
-	// historyRetention covers the time from a watch's last bookmark until its client has reconnected.
-	historyRetention = 5 * time.Second
-	maxHistoryBytes  = 128 << 20
-)
+// historyRetention covers the time from a watch's last bookmark until its client has reconnected.
+const historyRetention = 5 * time.Second
 
 // history holds the recent changes of a feed. It is not safe for concurrent use.
 type history struct {
-	// entries has every change of the feed above startRevision, in order.
+	budget *memorybudget.Budget
+	// changes has every change of the feed above startRevision, in order. entries has the same length.
 	startRevision int64
+	changes       []*change
 	entries       []historyEntry
-	byteCount     int
+	memoryBytes   int
 }
 
 type historyEntry struct {
-	*change
-	expiryTime time.Time
+	memoryBytes int
+	expiryTime  time.Time
 }
 
-func (h *history) appendChanges(changes []*change, now time.Time) {
-	for _, c := range changes {
-		h.entries = append(h.entries, historyEntry{c, now.Add(historyRetention)})
-		h.byteCount += c.byteCount
-	}
-	h.trimEntries(now)
+func (h *history) appendChange(c *change, memoryBytes int, now time.Time) {
+	h.changes, h.entries = append(h.changes, c), append(h.entries, historyEntry{memoryBytes, now.Add(historyRetention)})
+	h.addMemory(memoryBytes)
+}
+
+func (h *history) addMemory(byteCount int) {
+	h.budget.ResizeHistory(h.memoryBytes, h.memoryBytes+byteCount)
+	h.memoryBytes += byteCount
 }
 
 func (h *history) trimEntries(now time.Time) {
-	for len(h.entries) > 0 && (h.byteCount > maxHistoryBytes || !now.Before(h.entries[0].expiryTime)) {
-		h.startRevision = h.entries[0].revision
-		h.byteCount -= h.entries[0].byteCount
-		h.entries[0] = historyEntry{}
-		h.entries = h.entries[1:]
+	for len(h.entries) > 0 && (!now.Before(h.entries[0].expiryTime) || h.budget.ShouldTrimHistory(h.memoryBytes)) {
+		h.startRevision, h.changes[0] = h.changes[0].revision, nil
+		h.addMemory(-h.entries[0].memoryBytes)
+		h.changes, h.entries = h.changes[1:], h.entries[1:]
 	}
 }
 
-// readChanges returns about maxQueueBytes of the changes above revision, which must be at least startRevision.
-// It does not split a revision.
+// readChanges returns the first changes above revision, which must be at least startRevision. It does not split a revision.
 func (h *history) readChanges(revision int64) (changes []*change, hasMore bool) {
-	byteCount := 0
-	firstIndex := sort.Search(len(h.entries), func(index int) bool { return h.entries[index].revision > revision })
-	for _, entry := range h.entries[firstIndex:] {
-		if byteCount >= maxQueueBytes && entry.revision > changes[len(changes)-1].revision {
-			return changes, true
-		}
-		changes = append(changes, entry.change)
-		byteCount += entry.byteCount
-	}
-	return changes, false
+	changes = h.changes[sort.Search(len(h.changes), func(index int) bool { return h.changes[index].revision > revision }):]
+	count := countRevisions(changes)
+	return slices.Clone(changes[:count]), count < len(changes)
 }

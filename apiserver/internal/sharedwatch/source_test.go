@@ -2,6 +2,7 @@ package sharedwatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -21,9 +22,12 @@ import (
 	"k8s.io/apiserver/pkg/storage/value/encrypt/identity"
 	"k8s.io/client-go/kubernetes/scheme"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
 )
+
+const testBudgetBytes = 32 << 20
 
 var podCodec = protobuf.NewSerializer(scheme.Scheme, scheme.Scheme)
 
@@ -36,6 +40,9 @@ type fakeSource struct {
 	// written is closed and replaced by each write.
 	written                chan struct{}
 	openCount, replayCount int
+	revisionError          error
+	// isUnreachable blocks each ReadPage.
+	isUnreachable bool
 }
 
 func newTestHub(t *testing.T, draining <-chan struct{}) (*Hub, *fakeSource) {
@@ -43,7 +50,7 @@ func newTestHub(t *testing.T, draining <-chan struct{}) (*Hub, *fakeSource) {
 	return NewHub(t.Context(), source, &storedobject.Type{
 		Resource: corev1.Resource("pods"), Transformer: identity.NewEncryptCheckTransformer(), Codec: podCodec,
 		NewObject: func() runtime.Object { return &corev1.Pod{} }, GetAttributes: storage.DefaultNamespaceScopedAttr,
-	}, draining), source
+	}, memorybudget.New(testBudgetBytes, testBudgetBytes), draining), source
 }
 
 // writePod deletes the pod if tier is empty. It returns the revision.
@@ -74,29 +81,46 @@ func (s *fakeSource) withLock(action func()) {
 	action()
 }
 
-func (s *fakeSource) GetCurrentResourceVersion(context.Context) (revision uint64, _ error) {
-	s.withLock(func() { revision = uint64(s.getRevision()) })
-	return revision, nil
+func (s *fakeSource) GetCurrentResourceVersion(context.Context) (revision uint64, err error) {
+	s.withLock(func() { revision, err = uint64(s.getRevision()), s.revisionError })
+	return revision, err
 }
 
-func (s *fakeSource) ReadSnapshot(context.Context, storeclient.Range) iter.Seq2[storeclient.Batch, error] {
-	var batch storeclient.Batch
+func (s *fakeSource) ReadPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
+	page, values, isUnreachable := storeclient.Batch{}, map[string]*mvccpb.KeyValue{}, false
 	s.withLock(func() {
-		batch.Revision = s.getRevision()
-		for _, name := range slices.Sorted(maps.Keys(s.current)) {
-			batch.Events = append(batch.Events, &mvccpb.Event{Kv: s.current[name]})
+		page.Revision, isUnreachable = cmp.Or(revision, s.getRevision()), s.isUnreachable
+		for _, event := range s.events[:page.Revision-1] {
+			if values[string(event.Kv.Key)] = event.Kv; event.Type == mvccpb.DELETE || string(event.Kv.Key) < keys.Start {
+				delete(values, string(event.Kv.Key))
+			}
 		}
 	})
-	return func(yield func(storeclient.Batch, error) bool) { yield(batch, nil) }
+	if isUnreachable {
+		<-ctx.Done()
+		return page, ctx.Err()
+	}
+	for _, name := range slices.Sorted(maps.Keys(values))[:min(keyLimit, len(values))] {
+		page.Events = append(page.Events, &mvccpb.Event{Kv: values[name]})
+	}
+	if page.HasMore = len(values) > keyLimit; page.GetByteCount() > maxBytes {
+		return storeclient.Batch{}, storeclient.ErrTooLarge
+	}
+	return page, nil
 }
 
-func (s *fakeSource) ReadChanges(ctx context.Context, _ storeclient.Range, revision int64, progressInterval time.Duration) iter.Seq2[storeclient.Batch, error] {
+func (s *fakeSource) FollowChanges(ctx context.Context, _ storeclient.Range, revision int64) iter.Seq2[storeclient.Batch, error] {
+	return s.readChanges(ctx, revision, 20*time.Second, true)
+}
+
+func (s *fakeSource) ReplayChanges(ctx context.Context, _ storeclient.Range, revision int64, progressInterval time.Duration, isBulk bool) iter.Seq2[storeclient.Batch, error] {
+	s.withLock(func() { s.replayCount++ })
+	return s.readChanges(ctx, revision, progressInterval, isBulk)
+}
+
+func (s *fakeSource) readChanges(ctx context.Context, revision int64, progressInterval time.Duration, isBulk bool) iter.Seq2[storeclient.Batch, error] {
 	return func(yield func(storeclient.Batch, error) bool) {
-		s.withLock(func() {
-			if s.openCount++; progressInterval == replayProgressInterval {
-				s.replayCount++
-			}
-		})
+		s.withLock(func() { s.openCount++ })
 		defer s.withLock(func() { s.openCount-- })
 		for ctx.Err() == nil {
 			s.mutex.Lock()
@@ -104,6 +128,9 @@ func (s *fakeSource) ReadChanges(ctx context.Context, _ storeclient.Range, revis
 			s.mutex.Unlock()
 			if revision += int64(len(events)); isCompacted {
 				yield(storeclient.Batch{}, storeclient.ErrCompacted)
+				return
+			} else if !isBulk && (storeclient.Batch{Events: events}).GetByteCount() > storeclient.SmallReadBytes {
+				yield(storeclient.Batch{}, storeclient.ErrTooLarge)
 				return
 			} else if !yield(storeclient.Batch{Events: events, Revision: revision}, nil) {
 				return

@@ -5,29 +5,34 @@ package sharedwatch
 //	listing    Sends a private snapshot as ADDED events.        Next: joining.
 //	joining    Sends the feed's history.                        Next: following at its end, replaying if it starts too late.
 //	replaying  Sends changes from a private store watch.        Next: joining, once it has reached the history.
-//	following  Sends the changes that the feed queues for it.   Next: joining, if the queue overflows.
+//	following  Sends the changes that the feed queues for it.   Next: joining, if the queue overflows or the feed expires behind it.
 //	ended      Has sent an ERROR event if it failed, and closes the channel.
 //
 // Invariants, after listing:
 //   - Each selected change through watcher.revision has been sent, once and in order. No later one has been sent,
 //     except inside sendChanges. Every state continues from that revision, so no transition loses or repeats an event.
 //   - watcher.revision never decreases, and every bookmark carries it.
+//
+// In all states, the watcher sends one group of changes and waits until the client has read it (delivery.go). It holds
+// a private read above storeclient.SmallReadBytes only with a reservation, and needs none to wait for an unreachable shard.
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/runtime/schema"
-	"k8s.io/apimachinery/pkg/util/sets"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/util/flowcontrol"
 	"k8s.io/klog/v2"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/metrics"
 	"github.com/rovana-cloud/kshard/apiserver/internal/selector"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
-	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
 )
 
 type state string
@@ -47,12 +52,17 @@ const (
 	// finalBookmarkLeadTime is the time between the last bookmark and the deadline of the watch.
 	finalBookmarkLeadTime  = 2 * time.Second
 	replayProgressInterval = time.Second
-	// resultCapacity lets the HTTP handler write several events with one flush.
-	resultCapacity = 16
-)
 
-// decoratedResources have registries that modify the objects of watch events.
-var decoratedResources = sets.New(schema.GroupResource{Resource: "services"}, schema.GroupResource{Resource: "persistentvolumeclaims"})
+	// probeKeyLimit is the length of the first page of a snapshot, which needs no reservation.
+	probeKeyLimit = 4
+	maxKeyLimit   = 500
+	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
+	maxSeatWait = 500 * time.Millisecond
+	// pageTimeout and replayIdleTimeout bound the time for which a reservation waits for the store.
+	pageTimeout, replayIdleTimeout = time.Minute, 2 * time.Second
+	// replayTurnTime is the time after which a replay passes its reservation to a waiting watcher.
+	replayTurnTime = 30 * time.Second
+)
 
 // Request describes a watch.
 type Request struct {
@@ -63,6 +73,10 @@ type Request struct {
 	SendsSnapshot bool
 	// MarksSnapshotEnd adds the bookmark that ends the initial events.
 	MarksSnapshotEnd bool
+	// BookmarkInterval replaces the default, unless it is 0.
+	BookmarkInterval time.Duration
+	// Client is nil unless an HTTP handler reports on the delivery of the events.
+	Client Client
 }
 
 type watcher struct {
@@ -71,7 +85,7 @@ type watcher struct {
 	selector *selector.Selector
 	ctx      context.Context
 	cancel   context.CancelFunc
-	results  chan watch.Event
+	delivery
 
 	state    state
 	revision int64
@@ -87,7 +101,7 @@ type watcher struct {
 // Watch starts a watch that ends with ctx. The object of an event may be a runtime.CacheableObject.
 func (h *Hub) Watch(ctx context.Context, request Request) watch.Interface {
 	w := &watcher{
-		hub: h, request: request, selector: selector.New(request.Predicate), results: make(chan watch.Event, resultCapacity),
+		hub: h, request: request, selector: selector.New(request.Predicate), delivery: newDelivery(h.budget, request.Client),
 		state: stateJoining, revision: request.Revision,
 	}
 	if request.SendsSnapshot {
@@ -106,8 +120,8 @@ func (w *watcher) Stop()                          { w.cancel() }
 func (w *watcher) ResultChan() <-chan watch.Event { return w.results }
 
 func (w *watcher) runStates() {
-	defer close(w.results)
-	defer w.cancel()
+	defer w.finishDelivery()
+	defer flowcontrol.WatchInitialized(w.ctx)
 	defer context.AfterFunc(w.hub.ctx, w.cancel)()
 	var err error
 	for w.state != stateEnded {
@@ -124,6 +138,9 @@ func (w *watcher) runStates() {
 			w.state, err = w.followFeed()
 		}
 		gauge.Dec()
+		if w.state != stateEnded {
+			w.reservation.Release()
+		}
 		if w.subscription != nil && w.state != stateFollowing {
 			w.feed.endSubscription(w.subscription)
 			w.subscription = nil
@@ -134,37 +151,94 @@ func (w *watcher) runStates() {
 		w.feed = nil
 	}
 	if err != nil && w.ctx.Err() == nil && w.hub.ctx.Err() == nil {
-		klog.InfoS("A watch failed", "key", w.request.Keys.Start, "revision", w.revision, "err", err)
+		if !errors.Is(err, errEncoderMemory) {
+			klog.InfoS("A watch failed", "key", w.request.Keys.Start, "revision", w.revision, "err", err)
+		}
 		_ = w.sendEvent(watch.Error, convertError(err))
 	}
 }
 
 func (w *watcher) sendSnapshot() (state, error) {
-	for batch, err := range w.hub.source.ReadSnapshot(w.newHintedContext(), w.request.Keys) {
-		if err != nil {
-			return stateEnded, err
-		}
-		if batch.Revision < w.revision {
-			return stateEnded, storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(batch.Revision), 1)
-		}
-		w.revision = batch.Revision
-		for _, c := range w.decodeBatch(batch) {
-			if err := w.sendChange(c); err != nil {
-				return stateEnded, err
-			}
-		}
+	ctx, keys := w.newHintedContext(), w.request.Keys
+	page, err := w.readPage(ctx, keys, 0, probeKeyLimit, storeclient.SmallReadBytes)
+	if err == nil && !page.HasMore {
+		err = w.sendPage(page)
+	} else if err == nil || errors.Is(err, storeclient.ErrTooLarge) {
+		err = w.sendPages(ctx, adaptKeyLimit(1, page))
 	}
-	if w.request.MarksSnapshotEnd {
-		if err := w.sendBookmark(); err != nil {
-			return stateEnded, err
-		}
+	if err == nil && w.request.MarksSnapshotEnd {
+		err = w.sendBookmark()
 	}
+	if err == nil && w.request.MarksSnapshotEnd {
+		err = w.reserveEncoderMemory()
+	}
+	if err != nil {
+		return stateEnded, err
+	}
+	flowcontrol.WatchInitialized(w.ctx)
 	return stateJoining, nil
+}
+
+// sendPages takes a new snapshot once it has a reservation, so that the wait does not age its revision.
+func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
+	if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
+		return err
+	}
+	for keys, revision := w.request.Keys, int64(0); ; {
+		maxBytes := 2 * storeclient.BulkReadBytes
+		if keyLimit == 1 {
+			maxBytes = math.MaxInt32
+		}
+		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+		page, err := w.readPage(pageContext, keys, revision, keyLimit, maxBytes)
+		cancel()
+		if errors.Is(err, storeclient.ErrTooLarge) && keyLimit > 1 {
+			keyLimit = max(keyLimit/4, 1)
+			continue
+		} else if err != nil {
+			return err
+		}
+		hasMore := page.HasMore
+		if hasMore && len(page.Events) == 0 {
+			return fmt.Errorf("the store returned an incomplete page without keys at %q", keys.Start)
+		} else if hasMore {
+			keys.Start, revision, keyLimit = string(page.Events[len(page.Events)-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
+		}
+		if err := w.sendPage(page); err != nil || !hasMore {
+			return err
+		}
+	}
+}
+
+// adaptKeyLimit returns the length of a page of about storeclient.BulkReadBytes. It prefers keyLimit, because a gateway
+// reads the next page ahead.
+func adaptKeyLimit(keyLimit int, page storeclient.Batch) int {
+	if len(page.Events) == 0 {
+		return keyLimit
+	}
+	fittingLimit := min(max(storeclient.BulkReadBytes*len(page.Events)/page.GetByteCount(), 1), maxKeyLimit)
+	if 2*keyLimit > fittingLimit && 2*keyLimit < 3*fittingLimit {
+		return keyLimit
+	}
+	return fittingLimit
+}
+
+func (w *watcher) readPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
+	defer time.AfterFunc(maxSeatWait, func() { flowcontrol.WatchInitialized(w.ctx) }).Stop()
+	return w.hub.source.ReadPage(ctx, keys, revision, keyLimit, maxBytes)
+}
+
+func (w *watcher) sendPage(page storeclient.Batch) error {
+	if page.Revision < w.revision {
+		return storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
+	}
+	w.revision = page.Revision
+	return w.sendGroups(newChanges(w.ctx, w.hub.objectType, page.Events))
 }
 
 func (w *watcher) joinFeed() (_ state, err error) {
 	if w.feed == nil {
-		if w.feed, err = w.hub.acquireFeed(w.ctx, w.request.Keys); err != nil {
+		if w.feed, err = w.hub.acquireFeed(w.ctx, w.request.Keys, w.revision); err != nil {
 			return stateEnded, err
 		}
 	}
@@ -181,19 +255,57 @@ func (w *watcher) joinFeed() (_ state, err error) {
 	return stateFollowing, nil
 }
 
+// replayChanges alternates between the two kinds of replay until it has reached the history.
 func (w *watcher) replayChanges() (state, error) {
-	for batch, err := range w.hub.source.ReadChanges(w.newHintedContext(), w.request.Keys, w.revision, replayProgressInterval) {
-		if err == nil {
-			err = w.sendChanges(w.decodeBatch(batch), batch.Revision, w.pollBookmarkTimer())
-		}
-		if err != nil {
+	for isBulk := false; !w.feed.hasHistory(w.revision); {
+		err := w.sendReplay(isBulk)
+		if isBulk = errors.Is(err, storeclient.ErrTooLarge); err != nil && !isBulk {
 			return stateEnded, err
 		}
-		if w.feed.hasHistory(w.revision) {
-			break
+	}
+	// Only a client that takes bookmarks is known to resume, and one of initial events only after a marked end.
+	if w.request.Predicate.AllowWatchBookmarks && w.request.SendsSnapshot == w.request.MarksSnapshotEnd {
+		if err := w.reserveEncoderMemory(); err != nil {
+			return stateEnded, cmp.Or(w.sendBookmark(), err)
 		}
 	}
 	return stateJoining, nil
+}
+
+// sendReplay returns at the start of the history, or if a bulk replay is idle or has had its turn.
+func (w *watcher) sendReplay(isBulk bool) error {
+	w.reservation.Release()
+	ctx, cancel := context.WithCancel(w.newHintedContext())
+	defer cancel()
+	idleTimer := time.AfterFunc(math.MaxInt64, cancel)
+	defer idleTimer.Stop()
+	if isBulk {
+		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
+			return err
+		}
+		idleTimer.Reset(replayIdleTimeout)
+	}
+	startTime := time.Now()
+	for batch, err := range w.hub.source.ReplayChanges(ctx, w.request.Keys, w.revision, replayProgressInterval, isBulk) {
+		if err != nil && ctx.Err() != nil {
+			return w.ctx.Err()
+		} else if err != nil {
+			return err
+		}
+		idleTimer.Stop()
+		if err := w.sendChanges(newChanges(w.ctx, w.hub.objectType, batch.Events), batch.Revision, w.pollBookmarkTimer()); err != nil {
+			return err
+		}
+		if w.feed.hasHistory(w.revision) || isBulk && time.Since(startTime) > replayTurnTime && w.hub.budget.GetWaiterCount() > 0 {
+			break
+		}
+		if isBulk {
+			idleTimer.Reset(replayIdleTimeout)
+		} else {
+			w.reservation.Release()
+		}
+	}
+	return nil
 }
 
 func (w *watcher) followFeed() (state, error) {
@@ -219,9 +331,16 @@ func (w *watcher) followFeed() (state, error) {
 			metrics.QueueOverflows.WithLabelValues(w.hub.objectType.Resource.String()).Inc()
 			return stateJoining, nil
 		}
-		if feedError != nil {
+		if feedError == nil || len(changes) > 0 {
+			continue
+		}
+		if !errors.Is(feedError, storeclient.ErrCompacted) || w.revision == revision {
 			return stateEnded, feedError
 		}
+		w.feed.endSubscription(w.subscription)
+		w.hub.releaseFeed(w.feed)
+		w.feed, w.subscription = nil, nil
+		return stateJoining, nil
 	}
 }
 
@@ -230,22 +349,11 @@ func (w *watcher) newHintedContext() context.Context {
 	return storeclient.WithHint(w.ctx, selector.NewHint(w.hub.objectType, w.request.Predicate))
 }
 
-// decodeBatch returns the changes of a private read.
-func (w *watcher) decodeBatch(batch storeclient.Batch) []*change {
-	changes := newChanges(w.ctx, w.hub.objectType, batch.Events)
-	decodeConcurrently(w.ctx, changes, func(c *change) { _, _, _ = c.selectEvent(w.selector) })
-	return changes
-}
-
 // sendChanges advances the watcher to revision. changes must have all selected changes up to it.
 func (w *watcher) sendChanges(changes []*change, revision int64, isBookmarkDue bool) error {
-	for _, c := range changes {
-		// A watcher can start ahead of its feed.
-		if c.revision > w.revision {
-			if err := w.sendChange(c); err != nil {
-				return err
-			}
-		}
+	// A watcher can start ahead of its feed.
+	if err := w.sendGroups(slices.DeleteFunc(changes, func(c *change) bool { return c.revision <= w.revision })); err != nil {
+		return err
 	}
 	w.revision = max(w.revision, revision)
 	if !isBookmarkDue {
@@ -255,29 +363,14 @@ func (w *watcher) sendChanges(changes []*change, revision int64, isBookmarkDue b
 	return w.sendBookmark()
 }
 
-func (w *watcher) sendChange(c *change) error {
-	eventType, decoded, err := c.selectEvent(w.selector)
-	if err != nil || decoded == nil {
-		return err
-	}
-	return w.sendEvent(eventType, w.getEventObject(decoded))
-}
-
-func (w *watcher) getEventObject(decoded *storedobject.Decoded) runtime.Object {
-	switch {
-	case w.state == stateListing || w.state == stateReplaying:
-		return decoded.Object
-	case decoratedResources.Has(w.hub.objectType.Resource):
-		return decoded.GetObject()
-	default:
-		return decoded
-	}
+func (w *watcher) isReadingPrivately() bool {
+	return w.state == stateListing || w.state == stateReplaying
 }
 
 func (w *watcher) scheduleBookmark() {
-	delay := bookmarkInterval
+	delay := cmp.Or(w.request.BookmarkInterval, bookmarkInterval)
 	if w.draining != w.hub.draining {
-		delay = drainBookmarkInterval
+		delay = min(delay, drainBookmarkInterval)
 	}
 	if deadline, hasDeadline := w.ctx.Deadline(); hasDeadline {
 		delay = min(delay, time.Until(deadline)-finalBookmarkLeadTime)
@@ -306,13 +399,4 @@ func (w *watcher) sendBookmark() error {
 		return err
 	}
 	return w.sendEvent(watch.Bookmark, object)
-}
-
-func (w *watcher) sendEvent(eventType watch.EventType, object runtime.Object) error {
-	select {
-	case w.results <- watch.Event{Type: eventType, Object: object}:
-		return nil
-	case <-w.ctx.Done():
-		return w.ctx.Err()
-	}
 }

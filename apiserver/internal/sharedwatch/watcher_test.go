@@ -1,29 +1,37 @@
 package sharedwatch
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/storage/value"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 )
 
 func newRequest(t *testing.T, labelSelector string, revision int64) Request {
 	parsed, err := labels.Parse(labelSelector)
 	require.NoError(t, err)
-	return Request{Revision: revision, Predicate: storage.SelectionPredicate{Label: parsed, Field: fields.Everything(), AllowWatchBookmarks: true}}
+	return Request{Keys: storeclient.Range{End: "\xff"}, Revision: revision, Predicate: storage.SelectionPredicate{Label: parsed, Field: fields.Everything(), AllowWatchBookmarks: true}}
 }
 
 // takeEvents returns at most maxCount events that are ready, as "TYPE NAME REVISION".
@@ -87,6 +95,8 @@ func TestWatchersGetEachSelectedChangeOnce(t *testing.T) {
 	for seed := range uint64(8) {
 		synctest.Test(t, func(t *testing.T) {
 			hub, source := newTestHub(t, nil)
+			// No watcher waits for another's reservation, since one goroutine reads them all. The history is short.
+			hub.budget = memorybudget.New(1<<40, int(seed+1)<<22)
 			random, lastWrites := rand.New(rand.NewPCG(seed, 0)), map[string]modelWrite{}
 			var writes []modelWrite
 			var watchers []*modelWatcher
@@ -117,7 +127,7 @@ func TestWatchersGetEachSelectedChangeOnce(t *testing.T) {
 					if write.previousTier == "" && write.tier == "" {
 						continue
 					}
-					write.revision = source.writePod(t, name, write.tier, maxQueueBytes/64)
+					write.revision = source.writePod(t, name, write.tier, 32<<10)
 					writes, lastWrites[name] = append(writes, write), write
 					for _, w := range watchers {
 						w.expectWrite(write)
@@ -166,5 +176,66 @@ func TestDrainSendsBookmarksOnlyToWatchesThatAllowThem(t *testing.T) {
 		time.Sleep(drainBookmarkInterval)
 		require.Equal(t, []string{"BOOKMARK  3"}, takeEvents(t, allowing, 2))
 		require.Empty(t, takeEvents(t, other, 1))
+	})
+}
+
+func receiveError(t *testing.T, watcher watch.Interface) error {
+	event := <-watcher.ResultChan()
+	require.Equal(t, watch.Error, event.Type)
+	return apierrors.FromObject(event.Object)
+}
+
+func TestRefusedReadLetsTheClientResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		source.revisionError = rpctypes.ErrTooManyRequests
+		require.True(t, apierrors.IsTooManyRequests(receiveError(t, hub.Watch(t.Context(), newRequest(t, "", 1)))))
+	})
+}
+
+func TestFeedOfOneKeyExpiresOnlyItsOldWatcher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		source.writePod(t, "x", "a", 0)
+		oldRequest, request := newRequest(t, "tier=b", 1), newRequest(t, "", 3)
+		oldRequest.Keys.End, request.Keys.End = "", ""
+		old := hub.Watch(t.Context(), oldRequest)
+		synctest.Wait()
+		current := hub.Watch(t.Context(), request)
+		synctest.Wait()
+		source.withLock(func() { source.compactedRevision = 3 })
+		source.writePod(t, "x", "b", 0)
+		require.True(t, apierrors.IsResourceExpired(receiveError(t, old)))
+		source.writePod(t, "x", "c", 0)
+		require.Equal(t, []string{"MODIFIED x 4"}, takeEvents(t, current, 2))
+		require.Zero(t, source.replayCount)
+	})
+}
+
+// failingTransformer fails its first failureCount decryptions.
+type failingTransformer struct {
+	value.Transformer
+	failureCount atomic.Int32
+}
+
+func (f *failingTransformer) TransformFromStorage(_ context.Context, data []byte, _ value.Context) ([]byte, bool, error) {
+	if f.failureCount.Add(-1) >= 0 {
+		return nil, false, errors.New("the KMS plugin is restarting")
+	}
+	return data, false, nil
+}
+
+func TestTransientDecryptionErrorIsNotShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		transformer := &failingTransformer{}
+		transformer.failureCount.Store(1)
+		hub.objectType.Transformer = transformer
+		watchers := []watch.Interface{hub.Watch(t.Context(), newRequest(t, "", 1)), hub.Watch(t.Context(), newRequest(t, "", 1))}
+		synctest.Wait()
+		source.writePod(t, "x", "a", 0)
+		for _, watcher := range watchers {
+			require.Equal(t, []string{"ADDED x 2"}, takeEvents(t, watcher, 2))
+		}
 	})
 }

@@ -1,8 +1,7 @@
-// Package storeclient reads snapshots and changes of key ranges through the etcd API.
+// Package storeclient reads pages and changes of key ranges through the etcd API.
 //
-// It reads the next response only after the caller has handled the previous one. Each watch has a gRPC stream of its
-// own, so HTTP/2 flow control bounds its memory and a slow caller delays no other. clientv3's watcher would instead
-// queue events without bound. All functions are safe for concurrent use.
+// It reads further responses only while the caller keeps up, so HTTP/2 flow control bounds its memory. clientv3's
+// watcher would instead queue events without bound. All functions are safe for concurrent use.
 package storeclient
 
 import (
@@ -22,8 +21,7 @@ import (
 )
 
 const (
-	streamWindowBytes     = 256 << 10
-	connectionWindowBytes = 16 << 20
+	connectionWindowBytes = 64 << 20
 	keepaliveInterval     = 30 * time.Second
 	keepaliveTimeout      = 10 * time.Second
 )
@@ -42,7 +40,8 @@ func FindDialer(config storagebackend.TransportConfig) (utilnet.DialFunc, error)
 }
 
 // Connect returns a client that balances its calls over config.ServerList. It does not wait for a connection.
-func Connect(config storagebackend.TransportConfig) (*clientv3.Client, error) {
+// A call buffers at most streamWindowBytes, and receives at most that much in a round trip.
+func Connect(config storagebackend.TransportConfig, streamWindowBytes int32) (*clientv3.Client, error) {
 	clientConfig := clientv3.Config{
 		Endpoints:            config.ServerList,
 		DialKeepAliveTime:    keepaliveInterval,

@@ -1,6 +1,9 @@
 package storedobject
 
 import (
+	"sync"
+
+	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
@@ -17,37 +20,64 @@ func (t *Type) GetCustomAPIVersion() string {
 	return t.customAPIVersion
 }
 
-type attributeValue struct {
-	attribute kubeobject.Attribute
-	value     string
-	isKnown   bool
+// parsedValue has the attributes that have been read from the stored bytes, so that each is parsed once.
+type parsedValue struct {
+	// view is empty if a conversion may change the object.
+	view   kubeobject.View
+	labels memo[labels.Set]
+	mutex  sync.Mutex
+	// fields is short, because a type has few selectable fields.
+	fields []fieldValue
 }
 
-// ReadAttribute returns a label or field without decoding, and "" if it is absent. isKnown is false if the stored bytes
-// do not determine it.
-func (o *Object) ReadAttribute(attribute kubeobject.Attribute) (value string, isKnown bool) {
-	// Each watcher that joins a feed asks for the same attribute of the objects in its history.
-	last := o.lastAttribute.Load()
-	if last == nil || last.attribute != attribute {
-		last = &attributeValue{attribute: attribute}
-		last.value, last.isKnown = o.parseAttribute(attribute)
-		o.lastAttribute.Store(last)
+type fieldValue struct {
+	name, value string
+	isKnown     bool
+}
+
+func (o *Object) parseValue() (*parsedValue, error) {
+	return o.parsed.getValue(func() (*parsedValue, error) {
+		plaintext, err := o.decrypt()
+		if err != nil {
+			return nil, err
+		}
+		view := kubeobject.NewView(plaintext)
+		if apiVersion := o.objectType.GetCustomAPIVersion(); apiVersion != "" && apiVersion != string(view.APIVersion) {
+			view = kubeobject.View{}
+		}
+		return &parsedValue{view: view}, nil
+	})
+}
+
+// ReadLabels returns the labels without decoding. isKnown is false if the stored bytes do not determine them.
+func (o *Object) ReadLabels() (_ labels.Set, isKnown bool) {
+	parsed, err := o.parseValue()
+	if err != nil {
+		return nil, false
 	}
-	return last.value, last.isKnown
+	labelSet, _ := parsed.labels.getValue(func() (labels.Set, error) {
+		labelSet, _ := parsed.view.ReadLabels()
+		return labelSet, nil
+	})
+	return labelSet, labelSet != nil
 }
 
-func (o *Object) parseAttribute(attribute kubeobject.Attribute) (value string, isKnown bool) {
-	plaintext, err := o.decrypt()
+// ReadField is ReadLabels for a selectable field. It returns "" for an absent one.
+func (o *Object) ReadField(name string) (value string, isKnown bool) {
+	parsed, err := o.parseValue()
 	if err != nil {
 		return "", false
 	}
-	view := kubeobject.NewView(plaintext)
-	content, presence := view.GetAttribute(attribute)
-	if apiVersion := o.objectType.GetCustomAPIVersion(); apiVersion != "" {
-		mayHaveDefault := presence == kubeobject.Absent && !attribute.IsLabel
-		if mayHaveDefault || apiVersion != string(view.APIVersion) {
-			return "", false
+	parsed.mutex.Lock()
+	defer parsed.mutex.Unlock()
+	for _, field := range parsed.fields {
+		if field.name == name {
+			return field.value, field.isKnown
 		}
 	}
-	return string(content), presence != kubeobject.Unknown
+	content, presence := parsed.view.GetAttribute(kubeobject.Attribute{Name: name})
+	mayHaveDefault := presence == kubeobject.Absent && o.objectType.GetCustomAPIVersion() != ""
+	field := fieldValue{name: name, value: string(content), isKnown: presence != kubeobject.Unknown && !mayHaveDefault}
+	parsed.fields = append(parsed.fields, field)
+	return field.value, field.isKnown
 }

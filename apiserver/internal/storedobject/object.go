@@ -1,4 +1,4 @@
-// Package storedobject decrypts, decodes and encodes a stored value on demand, each at most once.
+// Package storedobject decrypts, decodes and encodes a stored value on demand, each successfully at most once.
 // All methods are safe for concurrent use.
 package storedobject
 
@@ -8,7 +8,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -37,27 +36,30 @@ type Type struct {
 
 // Object is one version of a stored object.
 type Object struct {
-	objectType *Type
-	revision   int64
-	decrypt    func() ([]byte, error)
+	ctx              context.Context
+	objectType       *Type
+	key, storedValue []byte
+	revision         int64
 
-	lastAttribute atomic.Pointer[attributeValue]
-
-	decodeOnce  sync.Once
-	decoded     *Decoded
-	decodeError error
+	plaintext memo[[]byte]
+	parsed    memo[*parsedValue]
+	decoded   memo[*Decoded]
 }
 
 // New returns the object that key holds, with revision as its resourceVersion. ctx bounds the call of the transformer,
 // so it must outlive all users of the object.
 func New(ctx context.Context, objectType *Type, key, storedValue []byte, revision int64) *Object {
-	return &Object{objectType: objectType, revision: revision, decrypt: sync.OnceValues(func() ([]byte, error) {
-		plaintext, _, err := objectType.Transformer.TransformFromStorage(ctx, storedValue, value.DefaultContext(key))
+	return &Object{ctx: ctx, objectType: objectType, key: key, storedValue: storedValue, revision: revision}
+}
+
+func (o *Object) decrypt() ([]byte, error) {
+	return o.plaintext.getValue(func() ([]byte, error) {
+		plaintext, _, err := o.objectType.Transformer.TransformFromStorage(o.ctx, o.storedValue, value.DefaultContext(o.key))
 		if err != nil {
 			return nil, DecryptionError{err}
 		}
 		return plaintext, nil
-	})}
+	})
 }
 
 // DecryptionError is a failure of the transformer.
@@ -66,10 +68,7 @@ type DecryptionError struct{ error }
 func (e DecryptionError) Unwrap() error { return e.error }
 
 // Decode returns the object after defaulting and conversion.
-func (o *Object) Decode() (*Decoded, error) {
-	o.decodeOnce.Do(func() { o.decoded, o.decodeError = o.decodePlaintext() })
-	return o.decoded, o.decodeError
-}
+func (o *Object) Decode() (*Decoded, error) { return o.decoded.getValue(o.decodePlaintext) }
 
 func (o *Object) decodePlaintext() (*Decoded, error) {
 	plaintext, err := o.decrypt()

@@ -1,0 +1,233 @@
+package sharedwatch
+
+import (
+	"fmt"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/util/sets"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/apiserver/pkg/util/flowcontrol"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
+	"github.com/rovana-cloud/kshard/apiserver/internal/metrics"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storedobject"
+)
+
+const (
+	// resultCapacity lets the HTTP handler write several events with one flush.
+	resultCapacity = 16
+	// bulkBufferBytes covers a response of the store, its copy in gRPC, and the handler's compressor.
+	bulkBufferBytes = 3 * storeclient.BulkReadBytes
+	// maxSmallGroupBytes is the memory of a group without an object above maxGroupBytes.
+	maxSmallGroupBytes = (2 + expansionFactor) * maxGroupBytes
+
+	stallCheckInterval = 250 * time.Millisecond
+	// A client that reads nothing is aborted after stallTimeout if any watcher waits for memory. It is aborted after
+	// overloadStallTimeout if overloadWaiterCount do, or if the budget has no room for its events.
+	stallTimeout, overloadStallTimeout = 5 * time.Second, time.Second
+	overloadWaiterCount                = 64
+
+	// Upstream's encoder keeps buffers of encoderFactor times the largest object that it has encoded, until the watch
+	// ends. Those for objects up to maxUnreservedObjectBytes count as part of the watch itself.
+	encoderFactor, maxUnreservedObjectBytes = 4, 32 << 10
+
+	slowClientFlow, encoderFlow = "slow clients", "encoders"
+)
+
+var errEncoderMemory = apierrors.NewTooManyRequests("The server must release the buffers of this watch. Resume it from the last bookmark.", 1)
+
+// decoratedResources have registries that modify the objects of watch events.
+var decoratedResources = sets.New(schema.GroupResource{Resource: "services"}, schema.GroupResource{Resource: "persistentvolumeclaims"})
+
+// Client is the response to which the reader of a watch writes. clientstream.Stream documents its methods.
+type Client interface {
+	SetFlushHandler(handle func())
+	GetBlockedTime() time.Duration
+	Abort()
+	GetFinished() <-chan struct{}
+}
+
+// delivery is the part of a watcher that bounds the memory between it and its client.
+type delivery struct {
+	results chan watch.Event
+	// flushed has a signal if the client has got all events since the last one was sent. It is nil without a Client.
+	flushed chan struct{}
+	// reservation covers a private read, or else the groupBytes of a slow client.
+	reservation, encoderReservation *memorybudget.Reservation
+	groupBytes                      int
+	// largestObjectBytes is the stored size of the largest object that was sent from a private read.
+	largestObjectBytes int
+	isAborted          bool
+}
+
+func newDelivery(budget *memorybudget.Budget, client Client) delivery {
+	d := delivery{results: make(chan watch.Event, 1), reservation: budget.NewReservation(), encoderReservation: budget.NewReservation()}
+	if client == nil {
+		return d
+	}
+	results, flushed := make(chan watch.Event, resultCapacity), make(chan struct{}, 1)
+	client.SetFlushHandler(func() {
+		if len(results) == 0 && len(flushed) == 0 {
+			flushed <- struct{}{}
+		}
+	})
+	d.results, d.flushed = results, flushed
+	return d
+}
+
+// reserveMemory waits for the memory of a private read. Small reads, whole types and parts of them have separate flows,
+// so that the informers of a type do not delay its kubelets.
+func (w *watcher) reserveMemory(byteCount int) error {
+	kind := "small"
+	if byteCount >= bulkBufferBytes {
+		kind = fmt.Sprint(w.state, w.request.Predicate.Empty())
+	}
+	return w.reservation.Acquire(w.ctx, w.hub.objectType.Resource.String()+" "+kind, byteCount)
+}
+
+// reserveEncoderMemory follows a private read. If it fails, only the end of the watch can free that memory.
+func (w *watcher) reserveEncoderMemory() error {
+	if w.request.Client == nil || w.largestObjectBytes <= maxUnreservedObjectBytes {
+		return nil
+	}
+	w.reservation.Release()
+	if !w.encoderReservation.TryAcquire(encoderFlow, encoderFactor*w.largestObjectBytes) {
+		return errEncoderMemory
+	}
+	return nil
+}
+
+// sendGroups sends the selected ones of changes, and clears the slice.
+func (w *watcher) sendGroups(changes []*change) error {
+	for len(changes) > 0 {
+		group := changes[:countGroup(changes)]
+		if w.groupBytes = estimateMemory(group...); w.isReadingPrivately() {
+			byteCount := w.groupBytes
+			if byteCount > maxSmallGroupBytes {
+				byteCount += bulkBufferBytes
+			}
+			if err := w.reserveMemory(byteCount); err != nil {
+				return err
+			}
+			decodeConcurrently(w.ctx, len(group), func(index int) { _, _, _ = group[index].selectEvent(w.selector) })
+		}
+		if err := w.sendGroup(group); err != nil {
+			return err
+		}
+		if w.groupBytes = 0; !w.isReadingPrivately() {
+			w.reservation.Release()
+		}
+		changes = changes[len(group):]
+		clear(group)
+	}
+	return nil
+}
+
+func (w *watcher) sendGroup(group []*change) error {
+	hasSent := false
+	for _, c := range group {
+		eventType, decoded, err := c.selectEvent(w.selector)
+		if err == nil && decoded != nil {
+			if hasSent = true; w.isReadingPrivately() {
+				w.largestObjectBytes = max(w.largestObjectBytes, c.objectBytes)
+			}
+			err = w.sendEvent(eventType, w.getEventObject(decoded))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !hasSent || w.flushed == nil {
+		return nil
+	}
+	return w.waitForClient(nil, watch.Event{}, w.flushed)
+}
+
+func (w *watcher) getEventObject(decoded *storedobject.Decoded) runtime.Object {
+	switch {
+	case w.isReadingPrivately():
+		return decoded.Object
+	case decoratedResources.Has(w.hub.objectType.Resource):
+		return decoded.GetObject()
+	default:
+		return decoded
+	}
+}
+
+func (w *watcher) sendEvent(eventType watch.EventType, object runtime.Object) error {
+	event := watch.Event{Type: eventType, Object: object}
+	select {
+	case <-w.flushed:
+	default:
+	}
+	select {
+	case w.results <- event:
+		return nil
+	default:
+		return w.waitForClient(w.results, event, nil)
+	}
+}
+
+// waitForClient returns once results has taken event or flushed has a signal. One of the two channels is nil.
+func (w *watcher) waitForClient(results chan<- watch.Event, event watch.Event, flushed <-chan struct{}) error {
+	startTime, ticker := time.Now(), time.NewTicker(stallCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case results <- event:
+			return nil
+		case <-flushed:
+			return nil
+		case <-w.ctx.Done():
+			return w.ctx.Err()
+		case <-ticker.C:
+		}
+		blockedTime := time.Since(startTime)
+		if w.request.Client != nil {
+			blockedTime = w.request.Client.GetBlockedTime()
+		}
+		if blockedTime >= overloadStallTimeout {
+			flowcontrol.WatchInitialized(w.ctx)
+		}
+		if w.shouldAbort(blockedTime) {
+			metrics.StalledWatches.WithLabelValues(w.hub.objectType.Resource.String()).Inc()
+			w.isAborted = true
+			w.cancel()
+			return w.ctx.Err()
+		}
+	}
+}
+
+// shouldAbort first reserves the memory of shared changes, which the history may drop while the client is slow.
+func (w *watcher) shouldAbort(blockedTime time.Duration) bool {
+	isReserved := w.reservation.IsHeld() || w.groupBytes == 0 || w.reservation.TryAcquire(slowClientFlow, w.groupBytes)
+	waiterCount := w.hub.budget.GetWaiterCount()
+	if !isReserved || waiterCount >= overloadWaiterCount {
+		return blockedTime >= overloadStallTimeout
+	}
+	return waiterCount > 0 && blockedTime >= stallTimeout
+}
+
+// finishDelivery keeps the reservations until the handler has dropped its events, which a stalled client would prevent.
+func (w *watcher) finishDelivery() {
+	defer w.reservation.Release()
+	defer w.encoderReservation.Release()
+	w.cancel()
+	close(w.results)
+	client := w.request.Client
+	for client != nil && !w.isAborted {
+		select {
+		case <-client.GetFinished():
+			return
+		case <-time.After(stallCheckInterval):
+			w.isAborted = client.GetBlockedTime() >= stallTimeout
+		}
+	}
+	if client != nil {
+		client.Abort()
+	}
+}

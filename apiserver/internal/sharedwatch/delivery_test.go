@@ -1,0 +1,187 @@
+package sharedwatch
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/apiserver/pkg/util/flowcontrol"
+)
+
+// fakeClient is an HTTP handler whose client needs writeTime for each event.
+type fakeClient struct {
+	handleFlush         func()
+	writeStartTime      atomic.Pointer[time.Time]
+	aborted, finished   chan struct{}
+	eventCount          atomic.Int32
+	isSynced, isResumed atomic.Bool
+	isSeatReleased      atomic.Bool
+}
+
+const stalledWriteTime = 1000 * time.Hour
+
+func (c *fakeClient) SetFlushHandler(handle func()) { c.handleFlush = handle }
+func (c *fakeClient) Abort()                        { close(c.aborted) }
+func (c *fakeClient) GetFinished() <-chan struct{}  { return c.finished }
+func (c *fakeClient) Signal()                       { c.isSeatReleased.Store(true) }
+func (c *fakeClient) Wait()                         {}
+
+func (c *fakeClient) GetBlockedTime() time.Duration {
+	if startTime := c.writeStartTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
+func (c *fakeClient) isFinished() bool {
+	select {
+	case <-c.finished:
+		return true
+	default:
+		return false
+	}
+}
+
+func startClient(t *testing.T, hub *Hub, request Request, writeTime time.Duration) *fakeClient {
+	c := &fakeClient{aborted: make(chan struct{}), finished: make(chan struct{})}
+	request.Client = c
+	results := hub.Watch(flowcontrol.WithInitializationSignal(context.WithoutCancel(t.Context()), c), request).ResultChan()
+	go func() {
+		defer close(c.finished)
+		for event := range results {
+			c.writeStartTime.Store(new(time.Now()))
+			select {
+			case <-time.After(writeTime):
+			case <-c.aborted:
+				return
+			case <-t.Context().Done():
+				return
+			}
+			switch c.writeStartTime.Store(nil); event.Type {
+			case watch.Bookmark:
+				c.isSynced.Store(true)
+			case watch.Error:
+				c.isResumed.Store(apierrors.IsTooManyRequests(apierrors.FromObject(event.Object)))
+			default:
+				c.eventCount.Add(1)
+			}
+			if len(results) == 0 {
+				c.handleFlush()
+			}
+		}
+	}()
+	return c
+}
+
+func startClients(t *testing.T, hub *Hub, request Request, clientCount int, writeTime time.Duration) (clients []*fakeClient) {
+	for range clientCount {
+		clients = append(clients, startClient(t, hub, request, writeTime))
+	}
+	synctest.Wait()
+	return clients
+}
+
+func countClients(clients []*fakeClient, isCounted func(*fakeClient) bool) (clientCount int) {
+	for _, c := range clients {
+		if isCounted(c) {
+			clientCount++
+		}
+	}
+	return clientCount
+}
+
+// countingDecoder counts the stored bytes that it decodes.
+type countingDecoder struct{ byteCount atomic.Int64 }
+
+func (d *countingDecoder) Decode(data []byte, defaults *schema.GroupVersionKind, into runtime.Object) (runtime.Object, *schema.GroupVersionKind, error) {
+	d.byteCount.Add(int64(len(data)))
+	return podCodec.Decode(data, defaults, into)
+}
+
+func newSnapshotRequest(t *testing.T, labelSelector string) Request {
+	request := newRequest(t, labelSelector, 0)
+	request.SendsSnapshot, request.MarksSnapshotEnd = true, true
+	return request
+}
+
+func TestPrivateReadsStayWithinTheBudget(t *testing.T) {
+	const clientCount, totalBytes = 100, 2 << 20
+	for _, objectBytes := range []int{20 << 10, 1 << 20} {
+		for _, request := range []Request{newSnapshotRequest(t, ""), newRequest(t, "", 1)} {
+			synctest.Test(t, func(t *testing.T) {
+				hub, source := newTestHub(t, nil)
+				decoder := &countingDecoder{}
+				hub.objectType.Codec = decoder
+				for index := range totalBytes / objectBytes {
+					source.writePod(t, strconv.Itoa(index), "a", objectBytes)
+				}
+				stalled := startClients(t, hub, request, clientCount, stalledWriteTime)
+				require.LessOrEqual(t, expansionFactor*decoder.byteCount.Load(), int64(testBudgetBytes))
+				if request.SendsSnapshot {
+					require.Zero(t, countClients(stalled, func(c *fakeClient) bool { return c.isSeatReleased.Load() }))
+				}
+
+				readers := startClients(t, hub, request, 10, time.Millisecond)
+				time.Sleep(10 * time.Minute)
+				for _, c := range readers {
+					require.EqualValues(t, totalBytes/objectBytes, c.eventCount.Load())
+					require.True(t, c.isSynced.Load())
+					require.Equal(t, c.isFinished(), c.isResumed.Load())
+				}
+				// The encoders of large objects do not all fit.
+				require.Equal(t, objectBytes > maxUnreservedObjectBytes, countClients(readers, (*fakeClient).isFinished) > 0)
+				require.Greater(t, countClients(stalled, (*fakeClient).isFinished), clientCount/2)
+			})
+		}
+	}
+}
+
+func TestInformersOfATypeDoNotDelayItsSelectiveWatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range 20 {
+			source.writePod(t, strconv.Itoa(index), "a", 10<<10)
+		}
+		startClients(t, hub, newSnapshotRequest(t, ""), 100, stalledWriteTime)
+		require.True(t, startClients(t, hub, newSnapshotRequest(t, "tier=a"), 1, 0)[0].isSynced.Load())
+	})
+}
+
+func TestSnapshotOfAnUnreachableShardHoldsNoSeatOrMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		source.isUnreachable = true
+		clients := startClients(t, hub, newSnapshotRequest(t, ""), 100, 0)
+		time.Sleep(2 * maxSeatWait)
+		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.isSeatReleased.Load() }))
+		require.True(t, hub.budget.NewReservation().TryAcquire("test", testBudgetBytes))
+	})
+}
+
+func TestStalledFollowersAreEndedOnlyBeyondTheBudget(t *testing.T) {
+	for objectBytes, shouldEnd := range map[int]bool{1 << 10: false, 1 << 20: true} {
+		synctest.Test(t, func(t *testing.T) {
+			hub, source := newTestHub(t, nil)
+			stalled := startClients(t, hub, newRequest(t, "", 1), 100, stalledWriteTime)
+			reader := startClients(t, hub, newRequest(t, "", 1), 1, 0)[0]
+			for range 50 {
+				source.writePod(t, "x", "a", objectBytes)
+				time.Sleep(100 * time.Millisecond)
+				f := hub.feeds[newRequest(t, "", 1).Keys]
+				f.mutex.Lock()
+				require.LessOrEqual(t, f.history.memoryBytes, testBudgetBytes)
+				f.mutex.Unlock()
+			}
+			require.EqualValues(t, 50, reader.eventCount.Load())
+			require.Equal(t, map[bool]int{true: 99}[shouldEnd], countClients(stalled, (*fakeClient).isFinished))
+		})
+	}
+}
