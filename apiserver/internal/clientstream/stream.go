@@ -5,7 +5,9 @@
 package clientstream
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -13,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"k8s.io/apimachinery/pkg/util/httpstream"
 	"k8s.io/apiserver/pkg/endpoints/request"
 	"k8s.io/apiserver/pkg/endpoints/responsewriter"
 )
@@ -47,11 +48,11 @@ func FindStream(ctx context.Context) *Stream {
 	return stream
 }
 
-// WrapHandler gives each watch request of the listener's connections a stream, unless it is a WebSocket.
+// WrapHandler gives each watch request of the listener's connections a stream.
 func (l *Listener) WrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		info, hasInfo := request.RequestInfoFrom(httpRequest.Context())
-		if !hasInfo || info.Verb != "watch" || httpstream.IsUpgradeRequest(httpRequest) {
+		if !hasInfo || info.Verb != "watch" {
 			handler.ServeHTTP(writer, httpRequest)
 			return
 		}
@@ -70,11 +71,13 @@ func (s *Stream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 
 func (s *Stream) startWrite() { s.writeStartOffset.Store(max(int64(time.Since(s.startTime)), 1)) }
 
-func (s *Stream) Write(content []byte) (totalBytes int, _ error) {
+func (s *Stream) Write(content []byte) (int, error) { return s.writeChunks(s.ResponseWriter, content) }
+
+func (s *Stream) writeChunks(writer io.Writer, content []byte) (totalBytes int, _ error) {
 	defer s.writeStartOffset.Store(0)
 	for chunk := range slices.Chunk(content, chunkBytes) {
 		s.startWrite()
-		byteCount, err := s.ResponseWriter.Write(chunk)
+		byteCount, err := writer.Write(chunk)
 		if totalBytes += byteCount; err != nil {
 			return totalBytes, err
 		}
@@ -87,6 +90,29 @@ func (s *Stream) Flush() {
 	s.startWrite()
 	_ = http.NewResponseController(s.ResponseWriter).Flush() // The next write reports the failure.
 	s.writeStartOffset.Store(0)
+	s.reportFlush()
+}
+
+// Hijack implements http.Hijacker. Each write of a WebSocket counts as a flush.
+func (s *Stream) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	hijacked, buffers, err := http.NewResponseController(s.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	return hijacked, bufio.NewReadWriter(buffers.Reader, bufio.NewWriter(hijackedWriter{s, hijacked})), nil
+}
+
+type hijackedWriter struct {
+	stream     *Stream
+	connection net.Conn
+}
+
+func (w hijackedWriter) Write(content []byte) (int, error) {
+	defer w.stream.reportFlush()
+	return w.stream.writeChunks(w.connection, content)
+}
+
+func (s *Stream) reportFlush() {
 	if handle := s.flushHandler.Load(); handle != nil {
 		(*handle)()
 	}

@@ -40,9 +40,7 @@ func TestAbortEndsABlockedWrite(t *testing.T) {
 				}
 			}))
 			server.Listener, server.EnableHTTP2 = listener, testCase.usesHTTP2
-			server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
-				handler.ServeHTTP(writer, httpRequest.WithContext(request.WithRequestInfo(httpRequest.Context(), &request.RequestInfo{Verb: "watch"})))
-			})
+			server.Config.Handler = markAsWatch(handler)
 			server.StartTLS()
 			t.Cleanup(server.Close)
 			var isFrozen atomic.Bool
@@ -76,4 +74,28 @@ func TestAbortEndsABlockedWrite(t *testing.T) {
 			stream.Abort()
 		})
 	}
+}
+
+func TestHijackedConnectionReportsItsWrites(t *testing.T) {
+	listener, flushed := &Listener{}, make(chan struct{}, 1)
+	handler := listener.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		FindStream(httpRequest.Context()).SetFlushHandler(func() { flushed <- struct{}{} })
+		if hijacked, buffers, err := writer.(http.Hijacker).Hijack(); err == nil {
+			_, _ = buffers.WriteString("HTTP/1.1 204 No Content\r\n\r\n")
+			_, _ = buffers.Flush(), hijacked.Close()
+		}
+	}))
+	server := httptest.NewServer(markAsWatch(handler))
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusNoContent, response.StatusCode)
+	<-flushed
+}
+
+func markAsWatch(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		handler.ServeHTTP(writer, httpRequest.WithContext(request.WithRequestInfo(httpRequest.Context(), &request.RequestInfo{Verb: "watch"})))
+	})
 }

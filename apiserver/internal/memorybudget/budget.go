@@ -1,8 +1,10 @@
 // Package memorybudget bounds the bytes that all watches of the process hold together.
 //
-// Work reserves its bytes in a flow. The waiters of a flow are admitted in order, so that they finish in order. A flow
-// may hold half of what the other flows leave, so a flow whose holders are slow does not block the others. Histories
-// cannot wait, and are trimmed to their part of the budget instead. All methods are safe for concurrent use.
+// Work reserves its bytes in a flow. Its users take turns, and the waiters of a user are admitted in order, so that
+// they finish in order. A flow may hold half of what the other flows leave, so a flow whose holders are slow does not
+// block the others. Histories cannot wait, and are trimmed to their part of the budget instead.
+//
+// All methods of Budget are safe for concurrent use.
 package memorybudget
 
 import (
@@ -29,13 +31,17 @@ type Budget struct {
 
 type flow struct {
 	reservedBytes int
-	// waiters has elements of type *waiter.
+	// waiters has elements of type *waiter, ordered by round.
 	waiters list.List
+	// lastRounds has the highest round of each user since waiters was last empty.
+	lastRounds map[string]int
 }
 
 type waiter struct {
 	byteCount int
-	granted   chan struct{}
+	// round differs for all waiters of one user.
+	round   int
+	granted chan struct{}
 }
 
 // New returns a budget of reservationLimit plus historyLimit bytes.
@@ -46,12 +52,15 @@ func New(reservationLimit, historyLimit int) *Budget {
 // Reservation is the bytes of one holder. It starts empty, and only one goroutine may use it at a time.
 type Reservation struct {
 	budget    *Budget
+	userName  string
 	flowName  string
 	byteCount int
 }
 
 // NewReservation returns an empty reservation.
-func (b *Budget) NewReservation() *Reservation { return &Reservation{budget: b} }
+func (b *Budget) NewReservation(userName string) *Reservation {
+	return &Reservation{budget: b, userName: userName}
+}
 
 // IsHeld reports whether the reservation has any bytes.
 func (r *Reservation) IsHeld() bool { return r.byteCount > 0 }
@@ -65,10 +74,7 @@ func (r *Reservation) Acquire(ctx context.Context, flowName string, byteCount in
 	}
 	b.mutex.Lock()
 	f, w := b.getFlow(flowName), &waiter{byteCount: byteCount, granted: make(chan struct{})}
-	element := f.waiters.PushBack(w)
-	if r.IsHeld() {
-		f.waiters.MoveToFront(element)
-	}
+	element := f.insertWaiter(w, r.userName, r.IsHeld())
 	b.waiterCount++
 	r.releaseLocked()
 	b.mutex.Unlock()
@@ -88,6 +94,25 @@ func (r *Reservation) Acquire(ctx context.Context, flowName string, byteCount in
 		b.grantWaiters()
 		return ctx.Err()
 	}
+}
+
+func (f *flow) insertWaiter(w *waiter, userName string, isFirst bool) *list.Element {
+	if first := f.waiters.Front(); first != nil {
+		w.round = first.Value.(*waiter).round
+	} else {
+		clear(f.lastRounds)
+	}
+	if isFirst {
+		return f.waiters.PushFront(w)
+	}
+	w.round = max(w.round, f.lastRounds[userName]+1)
+	f.lastRounds[userName] = w.round
+	for element := f.waiters.Back(); element != nil; element = element.Prev() {
+		if element.Value.(*waiter).round <= w.round {
+			return f.waiters.InsertAfter(w, element)
+		}
+	}
+	return f.waiters.PushFront(w)
 }
 
 // TryAcquire replaces the reservation by one of byteCount bytes, or leaves it empty if those are not free.
@@ -129,7 +154,7 @@ func (b *Budget) GetWaiterCount() int {
 
 func (b *Budget) getFlow(name string) *flow {
 	if b.flows[name] == nil {
-		b.flows[name] = &flow{}
+		b.flows[name] = &flow{lastRounds: map[string]int{}}
 	}
 	return b.flows[name]
 }

@@ -64,18 +64,18 @@ type delivery struct {
 	isAborted          bool
 }
 
-func newDelivery(budget *memorybudget.Budget, client Client) delivery {
-	d := delivery{results: make(chan watch.Event, 1), reservation: budget.NewReservation(), encoderReservation: budget.NewReservation()}
+func newDelivery(budget *memorybudget.Budget, userName string, client Client) delivery {
+	d := delivery{results: make(chan watch.Event, resultCapacity), reservation: budget.NewReservation(userName), encoderReservation: budget.NewReservation(userName)}
 	if client == nil {
 		return d
 	}
-	results, flushed := make(chan watch.Event, resultCapacity), make(chan struct{}, 1)
+	results, flushed := d.results, make(chan struct{}, 1)
 	client.SetFlushHandler(func() {
 		if len(results) == 0 && len(flushed) == 0 {
 			flushed <- struct{}{}
 		}
 	})
-	d.results, d.flushed = results, flushed
+	d.flushed = flushed
 	return d
 }
 

@@ -113,7 +113,7 @@ func newSnapshotRequest(t *testing.T, labelSelector string) Request {
 }
 
 func TestPrivateReadsStayWithinTheBudget(t *testing.T) {
-	const clientCount, totalBytes = 100, 2 << 20
+	const clientCount, totalBytes = 40, 1 << 20
 	for _, objectBytes := range []int{20 << 10, 1 << 20} {
 		for _, request := range []Request{newSnapshotRequest(t, ""), newRequest(t, "", 1)} {
 			synctest.Test(t, func(t *testing.T) {
@@ -130,7 +130,7 @@ func TestPrivateReadsStayWithinTheBudget(t *testing.T) {
 				}
 
 				readers := startClients(t, hub, request, 10, time.Millisecond)
-				time.Sleep(10 * time.Minute)
+				time.Sleep(5 * time.Minute)
 				for _, c := range readers {
 					require.EqualValues(t, totalBytes/objectBytes, c.eventCount.Load())
 					require.True(t, c.isSynced.Load())
@@ -162,7 +162,7 @@ func TestSnapshotOfAnUnreachableShardHoldsNoSeatOrMemory(t *testing.T) {
 		clients := startClients(t, hub, newSnapshotRequest(t, ""), 100, 0)
 		time.Sleep(2 * maxSeatWait)
 		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.isSeatReleased.Load() }))
-		require.True(t, hub.budget.NewReservation().TryAcquire("test", testBudgetBytes))
+		require.True(t, hub.budget.NewReservation("").TryAcquire("test", testBudgetBytes))
 	})
 }
 

@@ -75,6 +75,8 @@ type Request struct {
 	MarksSnapshotEnd bool
 	// BookmarkInterval replaces the default, unless it is 0.
 	BookmarkInterval time.Duration
+	// UserName groups the watches that share their turns while they wait for memory.
+	UserName string
 	// Client is nil unless an HTTP handler reports on the delivery of the events.
 	Client Client
 }
@@ -101,7 +103,7 @@ type watcher struct {
 // Watch starts a watch that ends with ctx. The object of an event may be a runtime.CacheableObject.
 func (h *Hub) Watch(ctx context.Context, request Request) watch.Interface {
 	w := &watcher{
-		hub: h, request: request, selector: selector.New(request.Predicate), delivery: newDelivery(h.budget, request.Client),
+		hub: h, request: request, selector: selector.New(request.Predicate), delivery: newDelivery(h.budget, request.UserName, request.Client),
 		state: stateJoining, revision: request.Revision,
 	}
 	if request.SendsSnapshot {
