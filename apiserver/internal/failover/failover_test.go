@@ -4,8 +4,12 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"k8s.io/apiserver/pkg/server/egressselector"
+	"k8s.io/apiserver/pkg/storage/storagebackend"
 )
 
 // repeatingConnection returns a byte for each read until it is closed.
@@ -63,8 +67,58 @@ func TestOnlyAGatewayThatIsSilentBesideAnotherIsDisconnected(t *testing.T) {
 
 	// A handshake that waits for the gateway stays open, and a second silence is detected too.
 	second = dialAddress("b")
-	runRounds(2*maxSilentRounds, first)
+	runRounds(maxPauseRounds, first)
 	runRounds(1, second)
 	runRounds(maxSilentRounds, first)
 	require.Error(t, readByte(second))
+
+	// After that short pause, further ones close nothing. A long one does.
+	second = dialAddress("b")
+	for range 3 {
+		runRounds(1, second)
+		runRounds(maxPauseRounds-1, first)
+	}
+	runRounds(1, second)
+	runRounds(maxPauseRounds, first)
+	require.Error(t, readByte(second))
+
+	second = dialAddress("b")
+	runRounds(pauseMemoryRounds, first, second)
+	runRounds(maxSilentRounds, first)
+	require.Error(t, readByte(second))
+}
+
+func TestDialOutlastsAnOutageOfItsGateway(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	lookup, err := Start(t.Context(), storagebackend.TransportConfig{ServerList: []string{"http://" + listener.Addr().String()}})
+	require.NoError(t, err)
+	dial, err := lookup(egressselector.Etcd.AsNetworkContext())
+	require.NoError(t, err)
+	startDial := func(ctx context.Context) <-chan error {
+		result := make(chan error, 1)
+		go func() {
+			opened, err := dial(ctx, "tcp", listener.Addr().String())
+			if err == nil {
+				err = opened.Close()
+			}
+			result <- err
+		}()
+		return result
+	}
+	canceledContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, <-startDial(canceledContext))
+
+	// The listener accepts connections, but answers no handshake.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	result := startDial(ctx)
+	time.Sleep(200 * time.Millisecond)
+	require.Empty(t, result)
+	server := grpc.NewServer()
+	defer server.Stop()
+	go func() { _ = server.Serve(listener) }()
+	require.ErrorIs(t, <-result, context.DeadlineExceeded)
+	require.NoError(t, <-startDial(t.Context()))
 }
