@@ -13,6 +13,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -41,10 +42,13 @@ func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
 	// The servers themselves watch none of these types.
 	serverIndexes := map[string]int{}
 	for _, resource := range []string{"pods", "secrets", "serviceaccounts", "events", "podtemplates", "replicationcontrollers", "persistentvolumeclaims"} {
-		for _, namespace := range []string{"", "default", "kube-system", ""} {
+		for _, namespace := range []string{"", "default", "kube-system"} {
 			_, err := getResource(resource).Namespace(namespace).Watch(ctx, metav1.ListOptions{})
 			require.NoError(t, err)
 		}
+		// The Python client capitalizes the value.
+		_, err := kubernetes.NewForConfigOrDie(config).CoreV1().RESTClient().Get().Resource(resource).Param("watch", "True").Watch(ctx)
+		require.NoError(t, err)
 		var counts []int
 		harness.WaitUntil(t, "the servers count the watches of "+resource, func() error {
 			counts = []int{sumMetric(t, servers[0], "kshard_apiserver_watchers", resource), sumMetric(t, servers[1], "kshard_apiserver_watchers", resource)}
