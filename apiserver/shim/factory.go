@@ -24,7 +24,10 @@ import (
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 )
 
-const drainDelay = time.Second
+const (
+	drainDelay   = time.Second
+	bytesPerSeat = 100_000
+)
 
 // Factory creates the stores of an API server. The watches of all types share three connections to each gateway, which
 // stay open until the process exits. It is safe for concurrent use.
@@ -90,7 +93,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	var upstream splitStore
 	// This store starts no goroutine, and does not own its client.
 	if upstream.hinted, err = etcd3.New(listClient, nil, config.Codec, newObject, newList, config.Prefix, resourcePrefix, config.GroupResource,
-		transformer, config.LeaseManagerConfig, decoder, storage.APIObjectVersioner{}); err != nil {
+		transformer, config.LeaseManagerConfig, convertedDecoder{decoder}, storage.APIObjectVersioner{}); err != nil {
 		return nil, nil, err
 	}
 	if reportsCorruptObjects {
@@ -111,17 +114,25 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	return decorated, func() { cancel(); destroyUpstream() }, nil
 }
 
-// splitStore serves lists with a hint from a second etcd3 store, because upstream's own client takes no interceptor.
+// splitStore serves lists with a hint, and those of custom resources, from a second etcd3 store, because upstream's own client takes no interceptor.
 type splitStore struct {
 	storage.Interface
 	hinted storage.Interface
 }
 
 func (s splitStore) GetList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
-	if storeclient.HasHint(ctx) {
+	if storeclient.NeedsInterceptors(ctx) {
 		return s.hinted.GetList(ctx, key, options, list)
 	}
 	return s.Interface.GetList(ctx, key, options, list)
+}
+
+// Stats prices each listed object at one seat of priority and fairness. Only the watch cache measures sizes, and without
+// one, a kubelet's list of a single Secret would cost as much as the largest possible object.
+func (s splitStore) Stats(ctx context.Context) (storage.Stats, error) {
+	stats, err := s.Interface.Stats(ctx)
+	stats.EstimatedAverageObjectSizeBytes = bytesPerSeat
+	return stats, err
 }
 
 // FindStore returns the store of a resource of the core group.

@@ -5,11 +5,13 @@ package shim
 
 import (
 	"context"
+	"errors"
 	"math"
 	"path"
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,6 +20,7 @@ import (
 	"k8s.io/apimachinery/pkg/api/meta"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
+	endpointsrequest "k8s.io/apiserver/pkg/endpoints/request"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/util/flowcontrol"
 	"k8s.io/utils/ptr"
@@ -37,7 +40,7 @@ const (
 	progressInterval, podProgressInterval = 20 * time.Second, 2 * time.Second
 )
 
-// processBudget has limits in bytes of live heap, each of which takes three bytes of the process at the default GOGC.
+// processBudget has limits in bytes of live heap, each of which takes two bytes of the process at the default GOGC.
 var processBudget = memorybudget.New(96<<20, 96<<20)
 
 // WrapClient returns the Config.Clients that send all calls through client.
@@ -62,6 +65,7 @@ type Config struct {
 type Store struct {
 	storage.Interface
 	Config Config
+	reader *storeclient.Reader
 	hub    *sharedwatch.Hub
 }
 
@@ -75,7 +79,7 @@ func NewStore(ctx context.Context, upstream storage.Interface, config Config) *S
 		storage.Interface
 		*storeclient.Reader
 	}{upstream, storeclient.NewReader(config.Clients, interval)}
-	return &Store{Interface: upstream, Config: config, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, processBudget, config.Draining)}
+	return &Store{Interface: upstream, Config: config, reader: source.Reader, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, processBudget, config.Draining)}
 }
 
 // Watch implements storage.Interface.
@@ -112,10 +116,21 @@ func (s *Store) WatchWithBookmarkInterval(ctx context.Context, key string, optio
 		Keys: keys, Predicate: options.Predicate, Revision: int64(min(revision, math.MaxInt64)), SendsSnapshot: sendsSnapshot,
 		MarksSnapshotEnd: ptr.Deref(options.SendInitialEvents, false) && options.Predicate.AllowWatchBookmarks, BookmarkInterval: bookmarkInterval,
 	}
+	if user, hasUser := endpointsrequest.UserFrom(ctx); hasUser {
+		request.UserName = user.GetName()
+	}
 	if stream := clientstream.FindStream(ctx); stream != nil {
 		request.Client = stream
 	}
+	defer replacePooledAllocator()
 	return s.hub.Watch(ctx, request), nil
+}
+
+// replacePooledAllocator gives the handler of a new watch an empty buffer. It takes one from the pool next, and keeps it
+// until the watch ends, so idle watches would otherwise accumulate the buffers of the largest responses.
+func replacePooledAllocator() {
+	runtime.AllocatorPool.Get()
+	runtime.AllocatorPool.Put(&runtime.Allocator{})
 }
 
 func (s *Store) convertKey(key string, isRecursive bool) (storeclient.Range, error) {
@@ -134,7 +149,7 @@ func (s *Store) GetList(ctx context.Context, key string, options storage.ListOpt
 		ctx = storeclient.WithHint(ctx, selector.NewHint(s.Config.ObjectType, options.Predicate))
 	}
 	for attempt := 1; ; attempt++ {
-		err := s.Interface.GetList(ctx, key, options, list)
+		err := s.readList(ctx, key, options, list)
 		if !isConnectionError(err) || attempt == maxListAttempts {
 			return err
 		}
@@ -142,6 +157,30 @@ func (s *Store) GetList(ctx context.Context, key string, options storage.ListOpt
 			return err
 		}
 	}
+}
+
+func (s *Store) readList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
+	if !options.Recursive || s.Config.ObjectType.GetCustomAPIVersion() == "" {
+		return s.Interface.GetList(ctx, key, options, list)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	converter := newListConverter(ctx, s.Config.ObjectType, options.Predicate)
+	listContext := storeclient.WithResponseHandler(context.WithValue(ctx, converterKey{}, converter), func(response *pb.RangeResponse) {
+		converter.prepareResponse(ctx, response)
+	})
+	if err := s.Interface.GetList(listContext, key, options, list); err != nil || converter.lastKey == nil {
+		return err
+	}
+	metadata, err := meta.ListAccessor(list)
+	if err != nil || metadata.GetContinue() != "" {
+		return err
+	}
+	keys, keyError := s.convertKey(key, true)
+	revision, revisionError := s.Versioner().ParseResourceVersion(metadata.GetResourceVersion())
+	token, tokenError := storage.EncodeContinue(string(converter.lastKey)+"\x00", keys.Start, int64(revision))
+	metadata.SetContinue(token)
+	return errors.Join(keyError, revisionError, tokenError)
 }
 
 // isConnectionError excludes a gateway's own answers, which it sends only after its retries have failed.

@@ -9,11 +9,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	authenticationv1 "k8s.io/api/authentication/v1"
 	authorizationv1 "k8s.io/api/authorization/v1"
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
@@ -168,12 +171,21 @@ func TestSharedServerDeniesWithoutStore(t *testing.T) {
 			return apierrors.IsInternalError(err)
 		},
 		func() any {
-			return apierrors.IsForbidden(shared.NewNodeClient("node-0").CoreV1().Pods("b").EvictV1(ctx, newEviction("first")))
+			return apierrors.IsServiceUnavailable(shared.NewNodeClient("node-0").CoreV1().Pods("b").EvictV1(ctx, newEviction("first")))
 		},
 		func() any { return enforceRestrictedLevel(ctx, shared, "b") },
-		func() any { return authenticateToken(ctx, shared, token) },
+		func() any {
+			config := rest.AnonymousClientConfig(shared.Config)
+			config.BearerToken = token
+			_, err := kubernetes.NewForConfigOrDie(config).AuthenticationV1().SelfSubjectReviews().Create(ctx, &authenticationv1.SelfSubjectReview{}, metav1.CreateOptions{})
+			return apierrors.IsServiceUnavailable(err)
+		},
+		func() any {
+			status, _ := reviewAccess(ctx, shared, "node-0 get :persistentvolumes: /first")
+			return status.Allowed
+		},
 	)
-	require.Equal(t, []any{true, true, true, "[failed to list pods while checking new PodSecurity enforce level] <nil>", ""}, results)
+	require.Equal(t, []any{true, true, true, "[failed to list pods while checking new PodSecurity enforce level] <nil>", true, true}, results)
 
 	cluster.ResumeNode(t, nodeID)
 	compareDecisions(t, stock, shared, false, map[string]bool{"node-0 get :persistentvolumes: /first": true, "node-0 get :secrets: b/first": true})

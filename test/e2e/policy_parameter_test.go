@@ -73,3 +73,30 @@ func TestSharedServerEnforcesPoliciesWithParameters(t *testing.T) {
 	require.NoError(t, checkPolicies(stock), "kube-apiserver without the shard of the parameter")
 	require.NoError(t, checkPolicies(shared), "kshard-apiserver without the shard of the parameter")
 }
+
+func TestSharedServerEnforcesANewPolicyDuringAnOutage(t *testing.T) {
+	cluster, stock, shared := startServerPair(t, 1)
+	createPod(t, stock, newPod("a", "reserved", map[string]string{"role": "parameter"}))
+	status := cluster.GetStatus(t)
+	shardID := status.GetShardIDsOfKeys("/registry/pods/b/reserved")[0]
+	require.NotContains(t, status.GetShardIDsOfKeys("/registry/pods/a/reserved", "/registry/configmaps/a/other", "/registry/namespaces/a",
+		"/registry/validatingadmissionpolicies/x", "/registry/validatingadmissionpolicybindings/x"), shardID)
+	cluster.PauseNode(t, cluster.WaitForLeader(t, shardID))
+	for _, policy := range []struct {
+		name, reference string
+		isExpected      func(error) bool
+	}{
+		{"by-name", `"namespace": "a", "name": "reserved"`, apierrors.IsInvalid},
+		{"by-label", `"namespace": "a", "selector": {"matchLabels": {"role": "parameter"}}`, apierrors.IsInvalid},
+		{"unreachable", `"namespace": "b", "name": "reserved"`, apierrors.IsServiceUnavailable},
+	} {
+		createObjects(t, stock, fmt.Sprintf(policyFormat, policy.name, "Pod", policy.reference, "v1"))
+		harness.WaitUntil(t, "the server enforces the policy "+policy.name, func() error {
+			configMap := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: "reserved", Labels: map[string]string{"policy": policy.name}}}
+			if _, err := shared.Client.CoreV1().ConfigMaps("a").Create(t.Context(), configMap, metav1.CreateOptions{DryRun: []string{metav1.DryRunAll}}); !policy.isExpected(err) {
+				return fmt.Errorf("the creation returned %q", fmt.Sprint(err))
+			}
+			return nil
+		})
+	}
+}

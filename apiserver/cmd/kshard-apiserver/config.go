@@ -28,8 +28,7 @@ import (
 
 // newConfig returns upstream's configuration with all changes of this program. It calls the constructors that
 // app.NewConfig calls, because the admission plugins must already get the wrapped authorizer.
-func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egressLookup egressselector.Lookup, stores *shim.Factory) (_ *app.Config, err error) {
-	storeListers := listers.New(stores.FindStore)
+func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egressLookup egressselector.Lookup, stores *shim.Factory, storeListers *listers.Listers) (_ *app.Config, err error) {
 	serverOptions.Etcd.StorageConfig.Transport.EgressLookup = egressLookup
 	serverOptions.Etcd.EnableWatchCache = false
 	serverOptions.Authentication.ServiceAccounts.OptionalTokenGetter = storeListers.RegisterInformers
@@ -65,6 +64,8 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	if !serverOptions.EnableAggregatorRouting {
 		builtIn.ControlPlane.EndpointSliceGetter = storeListers
 	}
+	generic.AdmissionControl = listers.WrapAdmission(generic.AdmissionControl)
+	generic.Authentication.Authenticator = storeListers.WrapAuthenticator(generic.Authentication.Authenticator)
 	config, proxyTransport := &app.Config{Options: serverOptions, KubeAPIs: builtIn}, builtIn.ControlPlane.ProxyTransport
 	webhookAuthentication := webhook.NewDefaultAuthenticationInfoResolverWrapper(proxyTransport, generic.EgressSelector, generic.LoopbackClientConfig, generic.TracerProvider)
 	config.ApiExtensions, err = controlplaneserver.CreateAPIExtensionsConfig(*generic, informers, initializers, common, serverOptions.MasterCount, serviceResolver, webhookAuthentication)
@@ -86,7 +87,7 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	// Only the aggregator's filters run. It passes requests to the handlers inside those of the other servers.
 	buildFilters := config.Aggregator.GenericConfig.BuildHandlerChainFunc
 	config.Aggregator.GenericConfig.BuildHandlerChainFunc = func(handler http.Handler, serverConfig *server.Config) http.Handler {
-		return buildFilters(listener.WrapHandler(handler), serverConfig)
+		return listers.WrapFilters(buildFilters(listener.WrapHandler(handler), serverConfig))
 	}
 	return config, nil
 }

@@ -8,6 +8,7 @@ import (
 	"k8s.io/kubernetes/cmd/kube-apiserver/app"
 	"k8s.io/kubernetes/cmd/kube-apiserver/app/options"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/listers"
 	"github.com/rovana-cloud/kshard/apiserver/shim"
 )
 
@@ -21,7 +22,8 @@ func runServer(ctx context.Context, serverOptions options.CompletedOptions) erro
 		return err
 	}
 	stores := shim.NewFactory(egressLookup)
-	config, err := newConfig(storeContext, serverOptions, egressLookup, stores)
+	storeListers := listers.New(stores.FindStore)
+	config, err := newConfig(storeContext, serverOptions, egressLookup, stores, storeListers)
 	if err != nil {
 		return err
 	}
@@ -32,6 +34,11 @@ func runServer(ctx context.Context, serverOptions options.CompletedOptions) erro
 	chain, err := app.CreateServerChain(completedConfig)
 	if err != nil {
 		return err
+	}
+	if serverOptions.Etcd.EncryptionProviderConfigFilepath != "" {
+		if err := chain.GenericAPIServer.AddReadyzChecks(stores.StartDecryptionCheck(storeContext, storeListers.ReplacedResources)); err != nil {
+			return err
+		}
 	}
 	chain.GenericAPIServer.AddPreShutdownHookOrDie("kshard-final-bookmarks", stores.StartDrain)
 	preparedChain, err := chain.PrepareRun()

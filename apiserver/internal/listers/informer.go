@@ -11,6 +11,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	utilcache "k8s.io/apimachinery/pkg/util/cache"
 	"k8s.io/apiserver/pkg/util/feature"
 	"k8s.io/client-go/informers"
 	"k8s.io/client-go/kubernetes"
@@ -25,16 +26,22 @@ type Listers struct {
 	findStore      StoreFinder
 	loopbackClient kubernetes.Interface
 	volumes        cache.Indexer
+	// tokenFailures has the namespaces, or "" for a node, in which a read for a token has just failed.
+	tokenFailures *utilcache.Expiring
+	// ReplacedResources is set by RegisterInformers.
+	ReplacedResources []string
 	// PodHandler is the Node authorizer's handler of pod events. It is set while the server is configured, and stays
 	// nil without that authorizer.
 	PodHandler cache.ResourceEventHandler
 }
 
 // New returns listers that read from the stores of findStore.
-func New(findStore StoreFinder) *Listers { return &Listers{findStore: findStore} }
+func New(findStore StoreFinder) *Listers {
+	return &Listers{findStore: findStore, tokenFailures: utilcache.NewExpiring()}
+}
 
 // RegisterInformers is the OptionalTokenGetter of the authentication options, which is upstream's first use of factory
-// for the replaced types. It returns upstream's token getter.
+// for the replaced types.
 func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) serviceaccount.ServiceAccountTokenGetter {
 	objectsByResource := map[string]runtime.Object{
 		podResource: &corev1.Pod{}, "secrets": &corev1.Secret{}, "serviceaccounts": &corev1.ServiceAccount{},
@@ -45,6 +52,7 @@ func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) ser
 		objectsByResource["nodes"] = &corev1.Node{}
 	}
 	for resource, object := range objectsByResource {
+		l.ReplacedResources = append(l.ReplacedResources, resource)
 		factory.InformerFor(object, func(client kubernetes.Interface, _ time.Duration) cache.SharedIndexInformer {
 			l.loopbackClient = client
 			replaced := &informer{resource: resource, indexer: indexer{reader: reader{l.findStore, resource}}}
@@ -55,9 +63,10 @@ func (l *Listers) RegisterInformers(factory informers.SharedInformerFactory) ser
 		})
 	}
 	core, admission := factory.Core().V1(), factory.Admissionregistration().V1()
-	return serviceaccountcontroller.NewGetterFromClient(l.loopbackClient,
+	upstream := serviceaccountcontroller.NewGetterFromClient(l.loopbackClient,
 		core.Secrets().Lister(), core.ServiceAccounts().Lister(), core.Pods().Lister(), core.Nodes().Lister(),
 		admission.ValidatingWebhookConfigurations().Lister(), admission.MutatingWebhookConfigurations().Lister())
+	return tokenGetter{upstream, l, core.ServiceAccounts().Lister(), core.Pods().Lister(), core.Secrets().Lister(), core.Nodes().Lister(), objectsByResource["nodes"] != nil}
 }
 
 // informer holds no objects, and is always synchronized. It implements the methods that kube-apiserver calls. The others

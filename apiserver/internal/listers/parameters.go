@@ -11,6 +11,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/client-go/informers"
+	"k8s.io/client-go/kubernetes"
 )
 
 // startupDuration outlasts the time from the configuration until admission has read the existing policies.
@@ -20,7 +21,7 @@ const startupDuration = time.Minute
 // RegisterInformers. With failurePolicy Ignore, a failed read from the store would admit what the policy rejects.
 func (l *Listers) WrapFactory(factory informers.SharedInformerFactory) informers.SharedInformerFactory {
 	parameters := informers.NewSharedInformerFactoryWithOptions(l.loopbackClient, 0, informers.WithTransform(dropManagedFields))
-	return &parameterFactory{SharedInformerFactory: factory, parameters: parameters, startTime: time.Now()}
+	return &parameterFactory{SharedInformerFactory: factory, parameters: parameters, client: l.loopbackClient, startTime: time.Now()}
 }
 
 // dropManagedFields equals the transform of upstream's factory.
@@ -35,6 +36,7 @@ type parameterFactory struct {
 	informers.SharedInformerFactory
 	// parameters has an informer for each replaced type that a policy has named since the server started.
 	parameters informers.SharedInformerFactory
+	client     kubernetes.Interface
 	startTime  time.Time
 	// hasStarted is set once parameters has been synchronized after startupDuration.
 	hasStarted atomic.Bool
@@ -50,7 +52,12 @@ func (f *parameterFactory) ForResource(resource schema.GroupVersionResource) (in
 	case indexer, *serviceIndexer:
 		// A factory never restarts an informer, so it must outlive the policy.
 		defer f.parameters.Start(wait.NeverStop)
-		return f.parameters.ForResource(resource)
+		reader := parameterReader{client: f.client.CoreV1().RESTClient(), resource: resource.Resource}
+		if resource.Group != "" {
+			reader.client = f.client.DiscoveryV1().RESTClient()
+		}
+		generic, err = f.parameters.ForResource(resource)
+		return parameterInformer{generic, reader}, err
 	default:
 		return generic, nil
 	}

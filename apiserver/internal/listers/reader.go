@@ -45,7 +45,7 @@ func (r reader) getObject(ctx context.Context, key string) (any, error) {
 	if err := store.Get(ctx, store.Config.ResourcePrefix+"/"+key, storage.GetOptions{}, object); storage.IsNotFound(err) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("read %s %q from the store: %w", r.resource, key, err)
+		return nil, fmt.Errorf("%w the %s %q: %w", errReadFailed, r.resource, key, err)
 	}
 	return convertObject(object)
 }
@@ -59,7 +59,7 @@ func (r reader) listObjects(ctx context.Context, namespace string, selector fiel
 	list, options := store.Config.NewList(), newListOptions(store, selector)
 	options.Predicate.Limit = maxListLength + 1
 	if err := store.GetList(ctx, store.Config.ResourcePrefix+"/"+namespace, options, list); err != nil {
-		return nil, fmt.Errorf("list the %s of namespace %q from the store: %w", r.resource, namespace, err)
+		return nil, fmt.Errorf("%w the %s of namespace %q: %w", errReadFailed, r.resource, namespace, err)
 	}
 	if meta.LenList(list) > maxListLength {
 		return nil, fmt.Errorf("namespace %q has more than %d %s", namespace, maxListLength, r.resource)

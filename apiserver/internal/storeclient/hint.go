@@ -9,7 +9,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 )
 
-type hintKey struct{}
+type (
+	hintKey            struct{}
+	responseHandlerKey struct{}
+)
 
 // WithHint returns a context whose lists and watches carry hint, if they use a client from Connect. The store may then
 // omit what hint does not match. A context carries it because upstream's code builds the requests of a list.
@@ -20,8 +23,27 @@ func WithHint(ctx context.Context, hint *selector.Hint) context.Context {
 	return context.WithValue(ctx, hintKey{}, hint.AppendRequestField(nil))
 }
 
-// HasHint reports whether ctx comes from WithHint with a hint.
-func HasHint(ctx context.Context) bool { return ctx.Value(hintKey{}) != nil }
+// WithResponseHandler returns a context whose lists first pass each response to handle, which may modify it.
+func WithResponseHandler(ctx context.Context, handle func(*pb.RangeResponse)) context.Context {
+	return context.WithValue(ctx, responseHandlerKey{}, handle)
+}
+
+// NeedsInterceptors reports whether ctx has a hint or a response handler, which only a client from Connect applies.
+func NeedsInterceptors(ctx context.Context) bool {
+	return ctx.Value(hintKey{}) != nil || ctx.Value(responseHandlerKey{}) != nil
+}
+
+func handleResponse(ctx context.Context, response any, err error) error {
+	if streamed, isStreamed := response.(*pb.RangeStreamResponse); isStreamed {
+		response = streamed.RangeResponse
+	}
+	if page, _ := response.(*pb.RangeResponse); page != nil && err == nil {
+		if handle, exists := ctx.Value(responseHandlerKey{}).(func(*pb.RangeResponse)); exists {
+			handle(page)
+		}
+	}
+	return err
+}
 
 func attachHint(ctx context.Context, request any) {
 	field, hasHint := ctx.Value(hintKey{}).([]byte)
@@ -40,7 +62,7 @@ func attachHint(ctx context.Context, request any) {
 
 func interceptCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	attachHint(ctx, request)
-	return invoke(ctx, method, request, response, connection, options...)
+	return handleResponse(ctx, response, invoke(ctx, method, request, response, connection, options...))
 }
 
 func interceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -59,4 +81,8 @@ type hintedStream struct {
 func (s hintedStream) SendMsg(request any) error {
 	attachHint(s.ctx, request)
 	return s.ClientStream.SendMsg(request)
+}
+
+func (s hintedStream) RecvMsg(response any) error {
+	return handleResponse(s.ctx, response, s.ClientStream.RecvMsg(response))
 }

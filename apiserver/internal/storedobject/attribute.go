@@ -23,9 +23,10 @@ func (t *Type) GetCustomAPIVersion() string {
 // parsedValue has the attributes that have been read from the stored bytes, so that each is parsed once.
 type parsedValue struct {
 	// view is empty if a conversion may change the object.
-	view   kubeobject.View
-	labels memo[labels.Set]
-	mutex  sync.Mutex
+	view            kubeobject.View
+	needsConversion bool
+	labels          memo[labels.Set]
+	mutex           sync.Mutex
 	// fields is short, because a type has few selectable fields.
 	fields []fieldValue
 }
@@ -43,10 +44,19 @@ func (o *Object) parseValue() (*parsedValue, error) {
 		}
 		view := kubeobject.NewView(plaintext)
 		if apiVersion := o.objectType.GetCustomAPIVersion(); apiVersion != "" && apiVersion != string(view.APIVersion) {
-			view = kubeobject.View{}
+			return &parsedValue{needsConversion: true}, nil
 		}
 		return &parsedValue{view: view}, nil
 	})
+}
+
+// GetUnconvertedValue returns the plaintext if decoding may call a conversion webhook, and otherwise nil.
+func (o *Object) GetUnconvertedValue() []byte {
+	if parsed, err := o.parseValue(); err != nil || !parsed.needsConversion {
+		return nil
+	}
+	plaintext, _ := o.decrypt() // parseValue has decrypted it.
+	return plaintext
 }
 
 // ReadLabels returns the labels without decoding. isKnown is false if the stored bytes do not determine them.
