@@ -310,13 +310,16 @@ func (s *commandScenario) waitForFollower() (revision int64) {
 	s.t.Helper()
 	minRevision := s.acknowledgedRevision.Load()
 	harness.WaitUntil(s.t, "the standby is current", func() error {
-		isPromoting := s.follower.HasExited() && strings.Contains(s.follower.ReadLog(s.t), "a promotion has begun")
+		hasExited := s.follower.HasExited()
+		isPromoting := hasExited && strings.Contains(s.follower.ReadLog(s.t), "a promotion has begun")
 		if match := standbyPattern.FindStringSubmatch(s.standby.RequireSubcommand(s.t, "status")); match != nil {
 			if revision, _ = strconv.ParseInt(match[1], 10, 64); revision >= minRevision || isPromoting {
 				return nil
 			}
 		}
-		s.restartFollower()
+		if hasExited {
+			s.restartFollower()
+		}
 		return fmt.Errorf("it has revision %d instead of %d: %s", revision, minRevision, s.follower.ReadLog(s.t))
 	})
 	return revision
