@@ -8,3 +8,6 @@
 - **Result:** after the gateway had resumed, each of those RoleBindings existed again: 4 and 3 in two runs. kube-apiserver 1.37 waits for the gateway, and none returned.
 - **Cause:** `failover` closes the connection after 1 s and fails the request. The Txn is still in the gateway's socket. The gateway executes it although the client has closed that connection,
   and its comparison, that the key is absent, holds again. [N627](N627-gateway-pause-duplicates-node-ports.md) has the same trigger.
+
+Upstream has the same flaw once its request has failed. With kube-apiserver 1.37, deleted RoleBindings returned after a gateway's pause of 70 s, and on three members of etcd
+after pauses of 8 and 70 s (`BACKEND=etcd CONTROL=1`, one run each). So the defect is that 1 s suffices.
