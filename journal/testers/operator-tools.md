@@ -28,6 +28,8 @@ The oracle was the record of acknowledged writes and of one watch.
 | 5 erasures on disks of 700 MiB | One with 25% free succeeded. Four with nodes at 4 to 15% had not ended after 90 s; no node exited and no object changed. |
 | 5 promotions with a partly stored batch, with kills and pauses, at 9a66f75a | Each had the values of the printed revision. |
 
+The fix of N642 passed its script. With the fix of N643, three standbys crossed a pruned segment or a lossy recovery, two with a killed follower, and equalled their source.
+
 ## Leads
 
 - An erasure of 3 MB waits for disk space with 57 MiB free, and so keeps the old log segments too.
