@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 )
 
 var errLeaseID = newUnsupportedError("a lease ID chosen by the client", "pass ID 0")
@@ -21,14 +22,14 @@ func (f *Frontend) grantLease(task *eventloop.Task, request *pb.LeaseGrantReques
 	if err != nil {
 		return nil, err
 	}
-	seconds := roundLeaseSeconds(request.TTL)
+	seconds := leaseid.RoundSeconds(request.TTL)
 	serial, err := f.leaseSerials.allocateSerial(task, seconds)
-	return &pb.LeaseGrantResponse{Header: header, ID: encodeLeaseID(seconds, serial), TTL: seconds}, err
+	return &pb.LeaseGrantResponse{Header: header, ID: leaseid.EncodeID(seconds, serial), TTL: seconds}, err
 }
 
 // isLeaseKnown reports whether a write with the lease id, which may be zero, can omit verifyLease.
 func (f *Frontend) isLeaseKnown(id int64) bool {
-	return id == 0 || f.getState().Version != 0 && f.getState().Leases.MayBeGranted(splitLeaseID(id))
+	return id == 0 || f.getState().Version != 0 && f.getState().Leases.MayBeGranted(leaseid.SplitID(id))
 }
 
 // verifyLease returns ErrGRPCLeaseNotFound if no gateway can have granted id.
@@ -37,6 +38,6 @@ func (f *Frontend) verifyLease(task *eventloop.Task, id int64) error {
 	if _, err := f.awaitHeader(task, f.dependencies.Gateway.ReadRevision); err != nil {
 		return err
 	}
-	seconds, serial := splitLeaseID(id)
+	seconds, serial := leaseid.SplitID(id)
 	return f.leaseSerials.verifySerial(task, seconds, serial)
 }

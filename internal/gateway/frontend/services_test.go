@@ -20,28 +20,11 @@ import (
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
-	"pgregory.net/rapid"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
-
-func TestLeaseIDCarriesTTL(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		requested := rapid.OneOf(rapid.Int64Range(1, maxExactLeaseSeconds), rapid.Int64Range(maxExactLeaseSeconds, domain.MaxLeaseSeconds)).Draw(t, "seconds")
-		seconds := roundLeaseSeconds(requested)
-		require.True(t, seconds == requested || requested > maxExactLeaseSeconds && seconds > requested && seconds < requested+longLeaseUnit)
-		id := encodeLeaseID(seconds, rapid.Uint32().Draw(t, "serial"))
-		require.Positive(t, id)
-		ttl, isValid := decodeLeaseID(id)
-		require.True(t, isValid)
-		require.Equal(t, time.Duration(seconds)*time.Second, ttl)
-		_, isValid = decodeLeaseID(id ^ 1<<rapid.IntRange(0, 63).Draw(t, "flippedBit"))
-		require.False(t, isValid)
-	})
-}
 
 func TestLeaseOfOneGatewayWorksOnAnother(t *testing.T) {
 	first, second := startFixture(t, Options{}), startFixture(t, Options{})

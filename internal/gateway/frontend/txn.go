@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
@@ -147,7 +148,7 @@ func (t *transaction) setMutation(operation *etcdwire.Operation) error {
 	case len(operation.Key) > MaxKeyBytes:
 		return newInvalidError("the key has %d bytes, the limit is %d", len(operation.Key), MaxKeyBytes)
 	case operation.Lease != 0:
-		ttl, isValid := decodeLeaseID(operation.Lease)
+		ttl, isValid := leaseid.DecodeTTL(operation.Lease)
 		if !isValid {
 			return rpctypes.ErrGRPCLeaseNotFound
 		}

@@ -1,4 +1,5 @@
-package frontend
+// Package leaseid encodes the TTL of a lease in its ID, so that no node stores leases.
+package leaseid
 
 import (
 	"encoding/binary"
@@ -27,8 +28,8 @@ func selectLeaseUnit(seconds int64) int64 {
 	return 1
 }
 
-// roundLeaseSeconds returns the lowest TTL of at least seconds that a lease ID can encode.
-func roundLeaseSeconds(seconds int64) int64 {
+// RoundSeconds returns the lowest TTL of at least seconds that a lease ID can encode.
+func RoundSeconds(seconds int64) int64 {
 	unit := selectLeaseUnit(seconds)
 	return (max(seconds, 1) + unit - 1) / unit * unit
 }
@@ -39,14 +40,14 @@ func appendLeaseChecksum(body, unit int64) int64 {
 	return body<<leaseChecksumBits | int64(crc32.Update(uint32(unit), crc32.IEEETable, data[:])%(1<<leaseChecksumBits))
 }
 
-// encodeLeaseID requires that seconds is a result of roundLeaseSeconds.
-func encodeLeaseID(seconds int64, serial uint32) int64 {
+// EncodeID requires that seconds is a result of RoundSeconds.
+func EncodeID(seconds int64, serial uint32) int64 {
 	unit := selectLeaseUnit(seconds)
 	return appendLeaseChecksum(seconds/unit<<leaseSerialBits|int64(serial%(1<<leaseSerialBits)), unit)
 }
 
-// splitLeaseID inverts encodeLeaseID.
-func splitLeaseID(id int64) (seconds, serial int64) {
+// SplitID inverts EncodeID.
+func SplitID(id int64) (seconds, serial int64) {
 	body := id >> leaseChecksumBits
 	seconds, serial = body>>leaseSerialBits, body%(1<<leaseSerialBits)
 	if id != appendLeaseChecksum(body, 1) {
@@ -55,7 +56,8 @@ func splitLeaseID(id int64) (seconds, serial int64) {
 	return seconds, serial
 }
 
-func decodeLeaseID(id int64) (ttl time.Duration, isValid bool) {
-	seconds, serial := splitLeaseID(id)
-	return time.Duration(seconds) * time.Second, seconds > 0 && seconds <= domain.MaxLeaseSeconds && id == encodeLeaseID(seconds, uint32(serial))
+// DecodeTTL reports whether id is a result of EncodeID, and returns its TTL.
+func DecodeTTL(id int64) (ttl time.Duration, isValid bool) {
+	seconds, serial := SplitID(id)
+	return time.Duration(seconds) * time.Second, seconds > 0 && seconds <= domain.MaxLeaseSeconds && id == EncodeID(seconds, uint32(serial))
 }
