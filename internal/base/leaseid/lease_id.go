@@ -61,3 +61,13 @@ func DecodeTTL(id int64) (ttl time.Duration, isValid bool) {
 	seconds, serial := SplitID(id)
 	return time.Duration(seconds) * time.Second, seconds > 0 && seconds <= domain.MaxLeaseSeconds && id == EncodeID(seconds, uint32(serial))
 }
+
+// LimitDeadline lowers the deadline of version, which was written at or before writeTime, to the longest that its lease allows.
+func LimitDeadline(version *domain.KeyValue, writeTime time.Duration) {
+	if version.Deadline == 0 {
+		return
+	}
+	if ttl, isValid := DecodeTTL(version.Lease); isValid {
+		version.Deadline = min(version.Deadline, domain.ShiftDeadline(ttl, writeTime))
+	}
+}

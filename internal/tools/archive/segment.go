@@ -41,6 +41,14 @@ type Interval struct {
 	End   domain.Revision `json:"end"`
 }
 
+// ChangeID distinguishes a change from those that another history of the cluster has at its revision.
+type ChangeID struct {
+	Key      []byte          `json:"key"`
+	Revision domain.Revision `json:"revision"`
+	// Checksum covers the decoded value.
+	Checksum uint32 `json:"checksum"`
+}
+
 // Header describes a Segment. A reader may ignore the fields of later versions, so segments stay in codec.Version6.
 type Header struct {
 	_         struct{} `since:"6"`
@@ -66,6 +74,8 @@ type Header struct {
 	RetainedSince time.Time     `json:"retained_since,omitzero" since:"7"`
 	Retention     time.Duration `json:"retention,omitempty" since:"7"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
+	// LastChange is the last one of the chain through this segment, or zero.
+	LastChange     ChangeID  `json:"last_change,omitzero" since:"7"`
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`
 	AddedByteCount int64     `json:"added_byte_count"`

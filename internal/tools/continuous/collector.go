@@ -29,6 +29,23 @@ type cursor struct {
 	span     keyspace.Span
 	reached  domain.Revision
 	unmerged []domain.KeyValue
+	// pageLength is the number of revisions that the last full page has covered, or zero.
+	pageLength domain.Revision
+}
+
+// pageRead is a call for the changes of a cursor above after and at or below through, with its result.
+type pageRead struct {
+	after, through domain.Revision
+	clusterclient.ChangePage
+}
+
+// planReads returns up to maxCount adjacent reads toward target. Each but the last is expected to fit into a page.
+func (c *cursor) planReads(target domain.Revision, maxCount int) (reads []pageRead) {
+	after, length := c.reached, c.pageLength*3/4
+	for ; length > 0 && len(reads) < maxCount-1 && after+c.pageLength < target; after += length {
+		reads = append(reads, pageRead{after: after, through: after + length})
+	}
+	return append(reads, pageRead{after: after, through: target})
 }
 
 // collector merges the changes of all shards into revision order.
@@ -38,6 +55,8 @@ type cursor struct {
 type collector struct {
 	read         readFunction
 	segmentBytes int
+	// maxPageCount is the number of pages that a few cursors may read at once, so that a round trip does not limit a busy shard.
+	maxPageCount int
 	cursors      []cursor
 	// changes has all changes above taken and at or below merged, in revision order.
 	taken, merged domain.Revision
@@ -80,18 +99,29 @@ func splitChanges(changes []domain.KeyValue, revision domain.Revision) (through,
 	return changes[:count], append(above, changes[count:]...)
 }
 
-// readPages reads one page for each cursor that may read. A cursor whose span has several owners is split.
+// readPages reads at least one page for each cursor that may read.
 func (c *collector) readPages(ctx context.Context, target domain.Revision) error {
 	if len(c.cursors) == 0 {
 		return errors.New("the routing table is empty")
 	}
-	pageBytes, pages := min(max(pageBudgetBytes/len(c.cursors), minPageBytes), maxPageBytes), make([]clusterclient.ChangePage, len(c.cursors))
+	pageBytes := min(max(pageBudgetBytes/len(c.cursors), minPageBytes), maxPageBytes)
+	var readerIndexes []int
+	freeBytes := pageBudgetBytes
+	for index, cursor := range c.cursors {
+		byteCount := archive.CountBytes(cursor.unmerged)
+		if freeBytes -= byteCount; cursor.reached < target && byteCount < pageBytes {
+			readerIndexes = append(readerIndexes, index)
+		}
+	}
+	reads := make([][]pageRead, len(c.cursors))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReadCount)
-	for index, cursor := range c.cursors {
-		if cursor.reached < target && archive.CountBytes(cursor.unmerged) < pageBytes {
+	for _, index := range readerIndexes {
+		reads[index] = c.cursors[index].planReads(target, min(c.maxPageCount, freeBytes/pageBytes)/len(readerIndexes))
+		for position := range reads[index] {
 			group.Go(func() (err error) {
-				pages[index], err = c.read(ctx, cursor.span, cursor.reached, target, pageBytes)
+				read := &reads[index][position]
+				read.ChangePage, err = c.read(ctx, c.cursors[index].span, read.after, read.through, pageBytes)
 				return err
 			})
 		}
@@ -99,23 +129,34 @@ func (c *collector) readPages(ctx context.Context, target domain.Revision) error
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for index, page := range pages {
-		if page.Through == 0 {
-			continue
+	for _, index := range readerIndexes {
+		c.addPages(index, reads[index])
+	}
+	return nil
+}
+
+// addPages discards the reads that do not continue the earlier ones. A cursor whose span has several owners is split.
+func (c *collector) addPages(index int, reads []pageRead) {
+	nextKey := reads[0].NextKey
+	if span := c.cursors[index].span; nextKey != "" {
+		c.cursors = append(c.cursors, cursor{span: keyspace.Span{Start: nextKey, End: span.End}, reached: c.cursors[index].reached})
+		c.cursors[index].span.End = nextKey
+	}
+	current := &c.cursors[index]
+	for _, read := range reads {
+		if read.after != current.reached || read.NextKey != nextKey {
+			return
 		}
-		if span := c.cursors[index].span; page.NextKey != "" {
-			c.cursors = append(c.cursors, cursor{span: keyspace.Span{Start: page.NextKey, End: span.End}, reached: c.cursors[index].reached})
-			c.cursors[index].span.End = page.NextKey
+		current.reached, current.unmerged = read.Through, append(current.unmerged, read.Changes...)
+		if read.Through < read.through {
+			current.pageLength = read.Through - read.after
 		}
-		current := &c.cursors[index]
-		current.reached, current.unmerged = page.Through, append(current.unmerged, page.Changes...)
-		for _, interval := range page.Hidden {
+		for _, interval := range read.Hidden {
 			if added := (archive.Interval{After: interval.After, End: interval.End}); !slices.Contains(c.hidden, added) {
 				c.hidden = append(c.hidden, added)
 			}
 		}
 	}
-	return nil
 }
 
 // mergeChanges raises merged to the lowest cursor, and returns the size of the added changes.

@@ -49,13 +49,14 @@ func TestCollectorReturnsEachChangeOnceInOrderWithBoundedMemory(t *testing.T) {
 	const segmentBytes, lastRevision = 1 << 20, 6000
 	value, routing := make([]byte, 100<<10), keyspace.Table{{Shard: 1}, {Span: keyspace.Span{Start: "2"}, Shard: 2}}
 	routing[0].End = "2"
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
+		maxPageCount := int(seed/20) * maxReadCount
 		random := rand.New(rand.NewPCG(seed, 0))
 		shards := &fakeShards{random: rand.New(rand.NewPCG(seed, 1)), hidden: wire.HiddenInterval{After: 2000, End: 2300}}
 		for revision := domain.Revision(2); revision <= lastRevision; revision += domain.Revision(1 + random.IntN(3)) {
 			shards.changes = append(shards.changes, domain.KeyValue{Key: fmt.Sprint(random.IntN(1 + random.IntN(30))), ModRevision: revision, Value: value[:random.IntN(len(value))]})
 		}
-		c := &collector{read: shards.readChanges, segmentBytes: segmentBytes, taken: 1, merged: 1}
+		c := &collector{read: shards.readChanges, segmentBytes: segmentBytes, maxPageCount: maxPageCount, taken: 1, merged: 1}
 		var collected []domain.KeyValue
 		for through, target := domain.Revision(1), domain.Revision(1); through < lastRevision; {
 			target = min(target+domain.Revision(random.IntN(200)), lastRevision)
@@ -67,8 +68,20 @@ func TestCollectorReturnsEachChangeOnceInOrderWithBoundedMemory(t *testing.T) {
 			require.Equal(t, slices.IndexFunc(append(shards.changes, domain.KeyValue{ModRevision: lastRevision + 1}), func(change domain.KeyValue) bool { return change.ModRevision > through }), len(collected))
 			require.Equal(t, through <= 2000 || through >= 2300, segment.IsRestorable(), "revision %d", through)
 			require.Less(t, archive.CountBytes(segment.Changes), segmentBytes+2*len(value))
-			require.Less(t, archive.CountBytes(c.changes), segmentBytes+len(c.cursors)*3*maxPageBytes)
+			require.Less(t, archive.CountBytes(c.changes), segmentBytes+len(c.cursors)*(3+maxPageCount)*maxPageBytes)
 		}
 		require.True(t, slices.EqualFunc(shards.changes, collected, func(a, b domain.KeyValue) bool { return a.Key == b.Key && a.ModRevision == b.ModRevision }))
 	}
+}
+
+func TestBusyShardReadsSeveralPagesInEachRoundTrip(t *testing.T) {
+	const pageLength, pageCount = 100, 200
+	read := func(_ context.Context, _ keyspace.Span, after, through domain.Revision, _ int) (clusterclient.ChangePage, error) {
+		return clusterclient.ChangePage{Through: min(through, after+pageLength)}, nil
+	}
+	c, roundTripCount := &collector{read: read, maxPageCount: maxReadCount, cursors: []cursor{{}}}, 0
+	for ; c.cursors[0].reached < pageLength*pageCount; roundTripCount++ {
+		require.NoError(t, c.readPages(t.Context(), pageLength*pageCount))
+	}
+	require.Less(t, roundTripCount, pageCount/5)
 }

@@ -32,10 +32,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/objectstore"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 const testTimeout, pollInterval = 2 * time.Minute, 20 * time.Millisecond
@@ -127,7 +129,7 @@ func (c *fakeCluster) answerGateway(request ingest.Request) *ingest.Reply {
 	case ingest.ReadChanges, ingest.ReadPage:
 		reply.Revision = request.Revision
 		for _, change := range c.changes {
-			if change.ModRevision > request.After && change.ModRevision <= request.Revision {
+			if change.ModRevision > request.After && change.ModRevision <= request.Revision && request.Span.ContainsKey(change.Key) {
 				reply.KeyValues = append(reply.KeyValues, change)
 			}
 		}
@@ -288,12 +290,28 @@ func waitForRevision(t *testing.T, source archive.Archive, revision domain.Revis
 	}, testTimeout, pollInterval)
 }
 
-func restoreState(t *testing.T, source archive.Archive, target archive.Target) archive.ReplayResult {
+func assembleFile(t *testing.T, source archive.Archive, target archive.Target) (*backup.File, archive.ReplayResult) {
 	t.Helper()
 	file, result, err := archive.Assembler{Archive: source, Target: target, Reporter: clustertest.SilentReporter{}}.AssembleFile(t.Context())
 	require.NoError(t, err)
-	file.Close()
+	t.Cleanup(file.Close)
+	return file, result
+}
+
+func restoreState(t *testing.T, source archive.Archive, target archive.Target) archive.ReplayResult {
+	t.Helper()
+	_, result := assembleFile(t, source, target)
 	return result
+}
+
+func readObjects(t *testing.T, source archive.Archive, target archive.Target) (objects []domain.KeyValue) {
+	t.Helper()
+	file, _ := assembleFile(t, source, target)
+	for page, err := range file.ReadPages(paging.DecodedValues) {
+		require.NoError(t, err)
+		objects = append(objects, page...)
+	}
+	return objects
 }
 
 // requireCleanStop checks that a restore gives revision.

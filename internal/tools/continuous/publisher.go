@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 )
@@ -33,10 +35,14 @@ func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
 				return err
 			}
 		}
-		if err := s.followChanges(ctx); !errors.Is(err, clusterclient.ErrHistoryGap) {
+		switch err := s.followChanges(ctx); {
+		case errors.Is(err, clusterclient.ErrHistoryGap):
+			s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
+		case errors.Is(err, errRolledBack):
+			s.ReportMessage("warning: %v; taking a new base", err)
+		default:
 			return err
 		}
-		s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
 		if err := backoff.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
@@ -61,7 +67,7 @@ func (s *session) startChain(ctx context.Context) error {
 func (s *session) publishStop(ctx context.Context) error {
 	last := s.last
 	prepared, err := s.prepareSegment(last, &archive.Segment{Header: archive.Header{
-		After: last.Through, Through: last.Through, Marks: []archive.Mark{last.GetLastMark()}, Hidden: last.Hidden, IsStopped: true,
+		After: last.Through, Through: last.Through, Marks: []archive.Mark{last.GetLastMark()}, Hidden: last.Hidden, LastChange: last.LastChange, IsStopped: true,
 	}})
 	if err == nil {
 		err = s.publishSegment(ctx, prepared)
@@ -110,17 +116,24 @@ func (s *session) followChanges(ctx context.Context) (err error) {
 
 // collectSegments sends the segments after previous, with only their changes, revisions and marks.
 func (s *session) collectSegments(ctx context.Context, previous archive.Header, output chan<- *archive.Segment) error {
-	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, taken: previous.Through, merged: previous.Through}
+	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, maxPageCount: maxReadCount, taken: previous.Through, merged: previous.Through}
 	for {
 		target, isOpen, err := s.sampler.waitForMark(ctx)
 		if err != nil || !isOpen {
 			return err
 		}
 		segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, target.Revision)
+		if err == nil {
+			err = s.checkHistory(ctx, previous, target)
+		}
+		if err == nil {
+			segment.LastChange, err = identifyLastChange(segment.Changes, previous.LastChange)
+		}
 		if err != nil {
 			return err
 		}
 		segment.Marks = slices.Concat([]archive.Mark{previous.GetLastMark()}, s.sampler.takeMarks(previous.Through, segment.Through))
+		limitDeadlines(segment.Changes, append(slices.Clone(segment.Marks), target))
 		if segment.Through == previous.Through {
 			segment.Hidden = previous.Hidden
 		}
@@ -130,6 +143,18 @@ func (s *session) collectSegments(ctx context.Context, previous archive.Header, 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// limitDeadlines corrects the deadlines of changes by their leases and by marks, of which the last follows all changes.
+// A shard reports too late a deadline for an old version if its clock has stood still since, or the version has moved.
+func limitDeadlines(changes []domain.KeyValue, marks []archive.Mark) {
+	for index := range changes {
+		change := &changes[index]
+		for marks[0].Revision < change.ModRevision {
+			marks = marks[1:]
+		}
+		leaseid.LimitDeadline(change, time.Duration(marks[0].Time.UnixNano()))
 	}
 }
 

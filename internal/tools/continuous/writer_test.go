@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
@@ -179,4 +180,46 @@ func TestExpiredCredentialsEndTheWriter(t *testing.T) {
 	writer.waitForMessage(savedMessage, 1)
 	store.isExpired.Store(true)
 	require.ErrorIs(t, writer.waitForExit(), objectstore.ErrCredentialsExpired)
+}
+
+func TestRollbackOfTheClusterStartsANewChain(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		source := startFakeCluster(t)
+		archived, _ := createArchive(t)
+		writer := source.startWriter(archived)
+		writer.waitForMessage(savedMessage, 1)
+		waitForRevision(t, archived, source.putKey())
+		if isRestarted {
+			writer.stopCleanly()
+		}
+		// The revisions have overtaken those of the lost history.
+		source.edit(func(domain.Revision) { source.changes = nil })
+		if isRestarted {
+			writer = source.startWriter(archived)
+		}
+		revision := source.putKey()
+		writer.stopCleanly()
+		require.Contains(t, writer.readLog(), "rolled back")
+		objects := readObjects(t, archived, archive.Target{})
+		require.Len(t, objects, 1)
+		require.Equal(t, revision, objects[0].ModRevision)
+	}
+}
+
+func TestTTLDoesNotGrowWithTheStoppedClockOfAShard(t *testing.T) {
+	t.Parallel()
+	const leaseSeconds = 5
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	source.putExpiringKey(leaseid.EncodeID(leaseSeconds, 0), time.Hour)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	source.putExpiringKey(leaseid.EncodeID(leaseSeconds, 0), time.Hour)
+	writer.stopCleanly()
+	objects := readObjects(t, archived, archive.Target{})
+	require.Len(t, objects, 2)
+	for _, object := range objects {
+		require.LessOrEqual(t, object.Deadline, leaseSeconds*time.Second)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
@@ -39,7 +40,13 @@ func readSection(ctx context.Context, c *clusterclient.Cluster, request ingest.R
 	if splitErr != nil {
 		return func(yield func([]domain.KeyValue, error) bool) { yield(nil, splitErr) }
 	}
-	return paging.ObservePages(c.ReadPages(ctx, request), func(page []domain.KeyValue) { domain.ShiftDeadlines(page, time.Since(stateTime)) })
+	return paging.ObservePages(c.ReadPages(ctx, request), func(page []domain.KeyValue) {
+		domain.ShiftDeadlines(page, time.Since(stateTime))
+		// The shard's clock may have stood still since stateTime.
+		for index := range page {
+			leaseid.LimitDeadline(&page[index], 0)
+		}
+	})
 }
 
 // splitSnapshot partitions the keys of manifest into ascending sections. A cluster in an earlier format finds no splits.

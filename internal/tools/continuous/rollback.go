@@ -1,0 +1,50 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/tools/archive"
+	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
+)
+
+// errRolledBack ends a chain whose cluster has restarted on older copies of its disks, and has issued its revisions again.
+var errRolledBack = errors.New("the cluster was rolled back")
+
+// identifyLastChange returns previous if changes is empty.
+func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (archive.ChangeID, error) {
+	if len(changes) == 0 {
+		return previous, nil
+	}
+	last := slices.Clone(changes[len(changes)-1:])
+	err := paging.DecodeValues(last)
+	return archive.ChangeID{Key: []byte(last[0].Key), Revision: last[0].ModRevision, Checksum: crc32.ChecksumIEEE(last[0].Value)}, err
+}
+
+// checkHistory follows the read of the changes from previous to target. It fails if they belong to another history than previous.
+// Calls outlast a restart of the cluster, so every segment needs it.
+func (s *session) checkHistory(ctx context.Context, previous archive.Header, target archive.Mark) error {
+	expected := previous.LastChange
+	if target.Revision < previous.Through {
+		return fmt.Errorf("%w from revision %d to %d", errRolledBack, previous.Through, target.Revision)
+	} else if expected.Revision == 0 {
+		return nil
+	}
+	page, err := s.cluster.ReadChanges(ctx, keyspace.NewKeySpan(string(expected.Key)), expected.Revision-1, expected.Revision, minPageBytes)
+	if errors.Is(err, clusterclient.ErrHistoryGap) {
+		return nil // The backup holds no history below its last segment.
+	} else if err != nil {
+		return err
+	}
+	actual, err := identifyLastChange(page.Changes, archive.ChangeID{})
+	if err == nil && (actual.Revision != expected.Revision || actual.Checksum != expected.Checksum) {
+		return fmt.Errorf("%w: it no longer has the saved change of key %.100q at revision %d", errRolledBack, expected.Key, expected.Revision)
+	}
+	return err
+}
