@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +20,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
+
+// randomSeed determines the faults, the moves and the checked revisions.
+const randomSeed = 1
 
 func (h *history) getLastRevision() int64 {
 	h.mutex.Lock()
@@ -70,8 +75,8 @@ func (c testCluster) startBulkChanges(t *testing.T, recorded *history) (stop fun
 		return nil
 	})
 	background.Go(func() error {
-		for index := 0; ctx.Err() == nil; index++ {
-			command := [][]string{{"move", loadPrefixes[index%3], "--to", fmt.Sprint(1 + rand.IntN(3))}, {"split", loadPrefixes[index%3], "--at", "ns-3,ns-6"}, {"move", deletedPrefix, "--to", fmt.Sprint(1 + rand.IntN(3))}, {"split", deletedPrefix, "--at", "ns-2,ns-7"}}[rand.IntN(4)]
+		for index, random := 0, rand.New(rand.NewPCG(randomSeed, 1)); ctx.Err() == nil; index++ {
+			command := [][]string{{"move", loadPrefixes[index%3], "--to", fmt.Sprint(1 + random.IntN(3))}, {"split", loadPrefixes[index%3], "--at", "ns-3,ns-6"}, {"move", deletedPrefix, "--to", fmt.Sprint(1 + random.IntN(3))}, {"split", deletedPrefix, "--at", "ns-2,ns-7"}}[random.IntN(4)]
 			if _, err := c.RunSubcommand(ctx, command...); err != nil && ctx.Err() == nil {
 				t.Logf("%.200v", err)
 			}
@@ -92,12 +97,12 @@ func (c testCluster) startBulkChanges(t *testing.T, recorded *history) (stop fun
 func checkRandomRevisions(t *testing.T, archived archive.Archive, recorded *history, first, last int64) {
 	bases, err := archived.ListBases(t.Context())
 	require.NoError(t, err)
-	targets := []int64{last}
+	targets, random := []int64{last}, rand.New(rand.NewPCG(randomSeed, 2))
 	for _, base := range bases {
 		targets = append(targets, max(first, int64(base.Revision)), max(first, int64(base.Revision)-1))
 	}
 	for range 120 {
-		targets = append(targets, max(first, recorded.changes[rand.IntN(len(recorded.changes)-1)].ModRevision))
+		targets = append(targets, max(first, recorded.changes[random.IntN(len(recorded.changes)-1)].ModRevision))
 	}
 	inexactCount := 0
 	for _, target := range targets {
@@ -116,10 +121,25 @@ func checkRandomRevisions(t *testing.T, archived archive.Archive, recorded *hist
 	t.Logf("%d changes, %d bases, %d targets, %d inexact", len(recorded.changes), len(bases), len(targets), inexactCount)
 }
 
-func TestArchiveAndStandbyStayExactUnderRandomFaults(t *testing.T) {
+// drawFaults yields each kind of fault once, or random ones for 80 s with KSHARD_TEST_FULL_SIZE.
+func drawFaults(random *rand.Rand) iter.Seq[int] {
 	if !harness.IsFullSize() {
-		t.Skip("takes over 2 minutes; set KSHARD_TEST_FULL_SIZE")
+		choices := []int{0, 1, 2, 3, 4, 7, 9, 10}
+		random.Shuffle(len(choices), func(i, j int) { choices[i], choices[j] = choices[j], choices[i] })
+		return slices.Values(choices)
 	}
+	return func(yield func(int) bool) {
+		for deadline := time.Now().Add(80 * time.Second); time.Now().Before(deadline); {
+			if !yield(random.IntN(11)) {
+				return
+			}
+		}
+	}
+}
+
+func TestArchiveAndStandbyStayExactUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(randomSeed, 0))
 	server, keyFlag := harness.StartS3Server(t), createKeyFlag(t)
 	cluster := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 3, GatewayCount: 2, Flags: []string{"--min-retention=0"}})
 	source := testCluster{cluster, harness.NewClient(t, cluster.Endpoints)}
@@ -140,8 +160,8 @@ func TestArchiveAndStandbyStayExactUnderRandomFaults(t *testing.T) {
 	pausedFollower.SendSignal(t, syscall.SIGSTOP)
 	follower = startFollower()
 	nodes, standbyNodes := source.GetStatus(t).Nodes, standby.GetStatus(t).Nodes
-	for deadline := time.Now().Add(80 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
-		delay, node, choice := time.Duration(500+rand.IntN(4000))*time.Millisecond, nodes[rand.IntN(len(nodes))].ID, rand.IntN(11)
+	for choice := range drawFaults(random) {
+		delay, node := time.Duration(500+random.IntN(4000))*time.Millisecond, nodes[random.IntN(len(nodes))].ID
 		t.Logf("%s fault %d node %d for %v", time.Now().Format(time.TimeOnly), choice, node, delay)
 		if writer.HasExited() {
 			t.Logf("writer exited: %s", writer.ReadLog(t))
@@ -193,8 +213,9 @@ func TestArchiveAndStandbyStayExactUnderRandomFaults(t *testing.T) {
 			t.Log(follower.ReadLog(t))
 			follower = startFollower()
 		case 10:
-			standby.RestartNode(t, standbyNodes[rand.IntN(len(standbyNodes))].ID)
+			standby.RestartNode(t, standbyNodes[random.IntN(len(standbyNodes))].ID)
 		}
+		time.Sleep(time.Second)
 	}
 	pausedFollower.SendSignal(t, syscall.SIGCONT)
 	stopChanges()
