@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,7 +88,16 @@ func (c *connectionFlags) getClient() (*admin.Client, error) {
 	if err == nil {
 		c.client, err = admin.NewClient(c.getAddresses(), tlsConfig)
 	}
+	if err == nil && tlsConfig != nil && !slices.ContainsFunc([]string{c.authorityFile, c.certificateFile, c.keyFile}, isSpecialFile) {
+		c.client.ReloadTLSConfig(c.loadTLSConfig)
+	}
 	return c.client, err
+}
+
+// isSpecialFile reports whether a second read of path may block, as that of a pipe does.
+func isSpecialFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular()
 }
 
 // callAdmin invokes one admin method, retrying for the command timeout.

@@ -44,6 +44,12 @@ func NewClient(endpoints []string, tlsConfig *tls.Config) (*Client, error) {
 	return &Client{selector: selector}, nil
 }
 
+// ReloadTLSConfig makes each handshake use a new result of load. If that fails, as during a replacement of its files,
+// the handshake uses the first configuration. It precedes the first call of a client with TLS.
+func (c *Client) ReloadTLSConfig(load func() (*tls.Config, error)) {
+	c.selector.credentials = reloadingCredentials{c.selector.credentials, load}
+}
+
 // Close releases the connections.
 func (c *Client) Close() { c.selector.closeConnections() }
 

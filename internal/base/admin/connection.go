@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -42,6 +43,19 @@ func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority st
 	}
 	limitUnsentBytes(socket)
 	return c.TransportCredentials.ClientHandshake(ctx, authority, countingSocket{socket, c.byteCount})
+}
+
+// reloadingCredentials implements Client.ReloadTLSConfig.
+type reloadingCredentials struct {
+	credentials.TransportCredentials
+	load func() (*tls.Config, error)
+}
+
+func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if config, err := c.load(); err == nil {
+		c.TransportCredentials = credentials.NewTLS(config)
+	}
+	return c.TransportCredentials.ClientHandshake(ctx, authority, socket)
 }
 
 // ErrNoCatalog is the status of MemberList on a gateway that is starting.
