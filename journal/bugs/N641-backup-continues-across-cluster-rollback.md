@@ -1,6 +1,6 @@
 # N641: a continuous backup continues its chain after the whole cluster was rolled back
 
-**Found by** a model tester, at d7491697. **State:** open.
+**Found by** a model tester, at d7491697. **State:** fixed.
 
 - **How it showed** (`backup-continues-across-cluster-rollback.py`):
   1. Run a continuous backup and a standby. Stop the cluster, copy every data directory, and start it.
@@ -14,3 +14,7 @@
 - **Cause:** a chain continues on the cluster ID alone. Both histories reuse the same revisions. `collector.collectSegment` returns empty segments
   while the cluster's revision is below the archive's, and `sampler.takeMarks` drops those marks, so even that evidence is ignored.
   The cluster may also have overtaken the archive by the time that the backup reconnects, so a comparison of revisions is not a complete check.
+- **Fix:** each segment names the last saved change. After it has read the next changes, the writer checks that the cluster's revision is not lower, and that the cluster
+  still has that change with that value. Otherwise it starts a new chain.
+- **Cost:** one more call for each segment. A rollback goes unnoticed if the revisions have overtaken the log, and that change is compacted or the chain has none.
+- **Test:** `TestRollbackOfTheClusterStartsANewChain`.

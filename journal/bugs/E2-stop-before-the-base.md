@@ -1,0 +1,9 @@
+# E2: a stop during the first base of a chain saved nothing
+
+**Found by** a model tester. **State:** fixed.
+
+- **How it showed:** SIGTERM during the first base, or that after a gap, exited 0, and no write since could be restored.
+- **Cause:** the end of the publisher cancelled the base.
+- **Fix:** a stop needs a base that it has read back ([the design](../backup-read-back.md)). It cancels only a periodic base.
+- **Cost:** a stop waits for that base.
+- **Tests:** `TestStopWaitsForTheFirstBase`, `TestStopReplacesAChainThatARestoreCannotRead`.

@@ -1,0 +1,10 @@
+# E8: `--time` gave a state 38 s early after a pause
+
+**Found by** a model tester. **State:** fixed.
+
+- **How it showed:** the backup or its gateway paused for 40 s. A restore to a time near the end exited 0 with the state from before the pause.
+- **Cause:** only a restart asked the catalog for the missing time marks, and a restore accepted a mark of any age.
+- **Fix:** any distance of over 2 s between marks is filled with the catalog's samples, at their own times. A restore refuses if the last mark is over 3 s before `--time` and changes follow it. The script's states are now 0.0 and 0.1 s early.
+- **Cost:** the catalog thins old samples, so a time deep inside a long outage is refused, with the revision to pass instead.
+- **Rejected:** marks at the requested times, as before. They hide that the catalog has only sparse samples after a change of its leader.
+- **Tests:** `TestTimesDuringAPauseAreDated`, `TestTimeThatTheLogDoesNotDateIsRefused`.
