@@ -101,7 +101,11 @@ func checkRandomRevisions(t *testing.T, archived archive.Archive, recorded *hist
 	for _, base := range bases {
 		targets = append(targets, max(first, int64(base.Revision)), max(first, int64(base.Revision)-1))
 	}
-	for range 120 {
+	randomCount := 12
+	if harness.IsFullSize() {
+		randomCount = 120
+	}
+	for range randomCount {
 		targets = append(targets, max(first, recorded.changes[random.IntN(len(recorded.changes)-1)].ModRevision))
 	}
 	inexactCount := 0
@@ -138,7 +142,6 @@ func drawFaults(random *rand.Rand) iter.Seq[int] {
 }
 
 func TestArchiveAndStandbyStayExactUnderRandomFaults(t *testing.T) {
-	t.Parallel()
 	random := rand.New(rand.NewPCG(randomSeed, 0))
 	server, keyFlag := harness.StartS3Server(t), createKeyFlag(t)
 	cluster := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 3, GatewayCount: 2, Flags: []string{"--min-retention=0"}})
