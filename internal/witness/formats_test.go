@@ -10,10 +10,11 @@ import (
 
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
-		"coordinatorRecord": wiretest.NewZero[coordinatorRecord],
-		"legacyRecord":      wiretest.NewZero[legacyRecord],
-		"lsnList":           wiretest.NewZero[lsnList],
-		"startHistory":      wiretest.NewZero[startHistory],
+		"coordinatorRecord":    wiretest.NewZero[coordinatorRecord],
+		"legacyRecord":         wiretest.NewZero[legacyRecord],
+		"legacyOverrideRecord": wiretest.NewZero[legacyOverrideRecord],
+		"lsnList":              wiretest.NewZero[lsnList],
+		"startHistory":         wiretest.NewZero[startHistory],
 	})
 }
 
@@ -31,6 +32,7 @@ func FuzzFormats(f *testing.F) {
 		wiretest.CheckRoundTrip[Report](t, data)
 		wiretest.CheckRoundTrip[batchQuery](t, data)
 		wiretest.CheckRoundTrip[relayReply](t, data)
+		wiretest.CheckRoundTrip[legacyOverrideRecord](t, data)
 		wiretest.CheckRoundTrip[lsnList](t, data)
 		wiretest.CheckRoundTrip[coordinatorRecord](t, data)
 	})

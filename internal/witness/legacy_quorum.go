@@ -1,51 +1,21 @@
 package witness
 
 import (
-	"math"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// The disk check of v0.5.0 lets a coordinator count itself once a read quorum of the storage nodes in its legacyRecord
-// has answered. Until format 6 is active, that program may start on any snapshot. So a coordinator counts toward the
-// attestation of its own disk only together with a write quorum of each list in that record.
-//
-// This program never changes a record. It stores no override of one either, and so lets none become final.
-
-// legacyRecordKey holds a legacyRecord.
-const legacyRecordKey = "replication/storage-witnesses"
-
-// emptyLegacyRecord has no read quorum, and needs no node for a write quorum.
-var emptyLegacyRecord = legacyRecord{Lists: []legacyList{{}}}
-
-// createLegacyRecord keeps v0.5.0 from assuming all storage nodes for a disk without a record.
-func (s *Service) createLegacyRecord() {
-	if len(s.legacyRecord.Lists) == 0 && !s.loop.IsVersionActive(codec.Version6) {
-		s.log.AddValue(legacyRecordKey, codec.Append(nil, &emptyLegacyRecord))
-	}
-}
-
-// getLegacyOwnerFields returns the fields of a reply about the node's own disk. Fewer than three coordinators tolerate no rollback of theirs.
-func (s *Service) getLegacyOwnerFields() legacyReplyFields {
-	record := s.legacyRecord
-	if len(record.Lists) == 0 || s.loop.IsVersionActive(codec.Version6) || len(s.getMembers().Coordinators) < cluster.MinRedundantCount {
-		record = emptyLegacyRecord
-	}
-	return legacyReplyFields{StorageLists: record.Lists, AdoptedEpoch: math.MaxUint64}
-}
-
-// legacyQuorum is the progress of the storage witnesses for one incarnation of a disk.
+// legacyQuorum is the progress of the storage witnesses for one incarnation of a disk. Until its owner has retired them,
+// that node counts toward the attestation of its own disk only together with a write quorum of each list; see legacy_record.go.
 type legacyQuorum struct {
 	// owner is the node whose reply with the highest sequence number, listedSequence, has supplied lists and adoptedEpoch.
 	owner          domain.NodeID
 	listedSequence uint64
 	lists          []legacyList
 	adoptedEpoch   uint64
-	// finalEpoch is the highest of the final overrides in all replies.
-	finalEpoch      uint64
+	// overrides is the union of those in all replies.
+	overrides       legacyOverrideSet
 	storedSequences map[domain.NodeID]uint64
 }
 
@@ -57,11 +27,7 @@ func (q *legacyQuorum) addReply(sender domain.NodeID, lsn DurableLSN, response *
 	if len(response.StorageLists) > 0 && response.LSN.Sequence >= q.listedSequence {
 		q.owner, q.listedSequence, q.lists, q.adoptedEpoch = sender, response.LSN.Sequence, response.StorageLists, response.AdoptedEpoch
 	}
-	for _, override := range response.Overrides {
-		if override.IsFinal {
-			q.finalEpoch = max(q.finalEpoch, override.Epoch)
-		}
-	}
+	q.overrides.addOverrides(response.Overrides)
 	if !slices.Contains(q.listNodes(), sender) {
 		return false
 	}
@@ -72,27 +38,45 @@ func (q *legacyQuorum) addReply(sender domain.NodeID, lsn DurableLSN, response *
 	return true
 }
 
+// getRequiredLists applies the overrides that the owner has not adopted. A final one replaces its lists, and a pending one extends them.
+func (q *legacyQuorum) getRequiredLists() []legacyList {
+	lists := q.lists
+	for _, override := range q.overrides {
+		switch {
+		case q.owner == 0 || override.Epoch <= q.adoptedEpoch:
+		case override.IsFinal:
+			lists = []legacyList{override.List}
+		default:
+			lists = append(slices.Clip(lists), override.List)
+		}
+	}
+	return lists
+}
+
 func (q *legacyQuorum) listNodes() (nodes []domain.NodeID) {
-	for _, list := range q.lists {
+	for _, list := range q.getRequiredLists() {
 		nodes = append(nodes, slices.Concat(list.Domains...)...)
 	}
 	return nodes
 }
 
-// getExcludedNode returns the owner if it does not count for sequence, or zero. A write quorum
-// has nodes of two failure domains, but never needs all domains.
-func (q *legacyQuorum) getExcludedNode(sequence uint64) domain.NodeID {
-	hasStored := func(node domain.NodeID) bool { return q.storedSequences[node] >= sequence }
-	for _, list := range q.lists {
+// hasWriteQuorum needs nodes of two failure domains of each list, but never of all its domains.
+func (q *legacyQuorum) hasWriteQuorum(isCounted func(domain.NodeID) bool) bool {
+	return !slices.ContainsFunc(q.getRequiredLists(), func(list legacyList) bool {
 		missingCount := min(len(list.Domains)-1, 2)
 		for _, nodes := range list.Domains {
-			if slices.ContainsFunc(nodes, hasStored) {
+			if slices.ContainsFunc(nodes, isCounted) {
 				missingCount--
 			}
 		}
-		if missingCount > 0 || q.finalEpoch > q.adoptedEpoch {
-			return q.owner
-		}
+		return missingCount > 0
+	})
+}
+
+// getExcludedNode returns the owner if it does not count for sequence, or zero.
+func (q *legacyQuorum) getExcludedNode(sequence uint64) domain.NodeID {
+	if q.hasWriteQuorum(func(node domain.NodeID) bool { return q.storedSequences[node] >= sequence }) {
+		return 0
 	}
-	return 0
+	return q.owner
 }

@@ -24,13 +24,18 @@ type round struct {
 
 func (r *round) isMerge() bool { return r.request.Disk == 0 }
 
+// isRetirement reports whether r belongs to retireStorageWitnesses.
+func (s *Service) isRetirement(r *round) bool { return s.phase == phasePassed && !r.isMerge() }
+
 // getEvidence adds the node's own answer to those of r.
 func (s *Service) getEvidence(r *round) evidence {
 	r.answers[s.loop.ID] = answer{state: s.getReportedState(), isListFinal: s.isListFinal()}
 	e := evidence{
 		members: s.getMembers(), self: s.loop.ID, kind: s.acceptance.kind, namedWitness: s.acceptance.namedWitness, isMerge: r.isMerge(), answers: r.answers,
 	}
-	if !r.isMerge() && s.disk.IsCurrent && (!s.disk.IsSuspect || s.phase != phaseComparing) {
+	if s.isRetirement(r) {
+		e.kind = quorumOtherMajority
+	} else if !r.isMerge() && s.disk.IsCurrent && (!s.disk.IsSuspect || s.phase != phaseComparing) {
 		e.kind = quorumMajority
 	}
 	return e
@@ -50,7 +55,7 @@ func (s *Service) listRecipients(r *round) []domain.NodeID {
 }
 
 // runRound repeats request until a quorum has answered, and then gives the other recipients gracePeriod. It has no
-// timeout. It returns nil if the list of coordinators changes or the host stops.
+// timeout. It returns nil if the list of coordinators changes, if the host stops, or if a retirement must yield to a merge.
 func (s *Service) runRound(task *eventloop.Task, request query, gracePeriod time.Duration) *round {
 	request.IsNewWitness = s.state == StateNew
 	coordinators := s.getCoordinatorList()
@@ -62,7 +67,7 @@ func (s *Service) runRound(task *eventloop.Task, request query, gracePeriod time
 	defer func() { s.round = nil }()
 	for sendTime, quorumTime := r.startTime, r.startTime; !s.host.IsStopping(); r.changes.Wait(task, retryInterval) {
 		e, now := s.getEvidence(r), s.loop.GetTime()
-		if !slices.Equal(e.members.Coordinators, coordinators.Nodes) {
+		if !slices.Equal(e.members.Coordinators, coordinators.Nodes) || s.isRetirement(r) && !s.needsRetirement() {
 			return nil
 		}
 		if now >= sendTime {

@@ -99,7 +99,7 @@ type openDisk struct {
 	isHistoryStored bool
 	phase           checkPhase
 	acceptance      acceptance
-	legacyRecord    legacyRecord
+	legacy          legacyState
 	verification
 	// round is the one in progress, or nil.
 	round *round
@@ -118,7 +118,7 @@ func (s *Service) OpenDisk(disk Disk) error {
 	s.mergeTask.Cancel()
 	s.own = DurableLSN{Disk: disk.ID, Incarnation: s.loop.Random.Uint64(), Start: disk.Sequence, Sequence: disk.Sequence}
 	s.openDisk = openDisk{disk: disk, verification: newVerification(disk)}
-	err := errors.Join(s.store.loadRecords(s.log), decodeRecord(s.log, startsKey, &s.history), decodeRecord(s.log, legacyRecordKey, &s.legacyRecord))
+	err := errors.Join(s.store.loadRecords(s.log), decodeRecord(s.log, startsKey, &s.history), s.legacy.loadRecords(s.log))
 	s.history.addStart(s.own)
 	return err
 }
@@ -175,7 +175,8 @@ func (s *Service) handleQuery(caller eventloop.Caller, request *query) {
 		s.adoptAcceptance(caller.Node)
 	}
 	response := s.buildReply(request.Disk)
-	response.MayLackLSNs = response.MayLackLSNs || len(request.Overrides) > 0 // See legacy_quorum.go.
+	response.MayLackLSNs = response.MayLackLSNs || len(request.Overrides) > 0 // See legacy_record.go.
+	response.Overrides = s.listOverrides(request.Disk)
 	s.replyWhenDurable(caller, response, request.LSN.Disk != 0)
 }
 

@@ -86,11 +86,13 @@ func (s *Service) NeedsMerge() bool {
 	return members.isWitness(s.loop.ID) && (s.state != StateVerified || !slices.Equal(s.mergedCoordinators, members.Coordinators))
 }
 
-// StartMerge starts a merge if the node needs one. It should run after each change of the view.
+// StartMerge starts a merge if the node needs one, or else the retirement of its storage witnesses. It should run after each change of the view.
 func (s *Service) StartMerge() {
-	if s.phase == phasePassed && s.mergeTask == nil && s.NeedsMerge() {
+	if s.phase == phasePassed && s.mergeTask == nil && (s.NeedsMerge() || s.needsRetirement()) {
 		s.mergeTask = s.loop.StartTask(func(task *eventloop.Task) {
-			s.runMerges(task)
+			for s.runMerges(task); s.needsRetirement() && !s.host.IsStopping(); s.runMerges(task) {
+				s.retireStorageWitnesses(task)
+			}
 			s.mergeTask = nil
 		})
 	}
@@ -144,4 +146,5 @@ func (s *Service) mergeReply(response *reply) {
 			s.mergeLSN(lsn)
 		}
 	}
+	s.mergeOverrides(response.Overrides)
 }
