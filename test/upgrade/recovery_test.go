@@ -13,20 +13,16 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-func TestPreviousReleaseStartsAfterACatalogRecovery(t *testing.T) {
+// recoverCatalog runs the offline steps on the stopped nodes with the current program.
+func recoverCatalog(t *testing.T, nodes []harness.Node, planFlags ...string) {
 	current, directory := harness.BuildKshard(t), t.TempDir()
-	f := startCluster(t, buildRelease(t, previousRelease))
-	f.writeObjects("before the recovery")
-	expected, _ := f.listObjects()
-	nodes := slices.DeleteFunc(f.GetStatus(t).Nodes, func(node harness.Node) bool { return slices.Equal(node.Roles, []string{harness.RoleGateway}) })
-	f.Crash(t)
-
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node harness.Node) bool { return slices.Equal(node.Roles, []string{harness.RoleGateway}) })
 	clusterFile, planPath := nodes[0].Command[slices.Index(nodes[0].Command, "--cluster-file")+1], filepath.Join(directory, "plan")
 	runOnDisk := func(node harness.Node, step ...string) string {
 		flags := []string{"--cluster-file", clusterFile, "--id", fmt.Sprint(node.ID), "--data-dir", node.DataDirectory}
 		return harness.RequireCommand(t, current, slices.Concat([]string{"recover", "catalog"}, step, flags)...)
 	}
-	arguments := []string{"recover", "catalog", "plan", "--cluster-file", clusterFile, "--output", planPath}
+	arguments := append([]string{"recover", "catalog", "plan", "--cluster-file", clusterFile, "--output", planPath}, planFlags...)
 	for _, node := range nodes {
 		path := filepath.Join(directory, fmt.Sprint(node.ID))
 		require.NoError(t, os.WriteFile(path, []byte(runOnDisk(node, "inspect")), 0o600))
@@ -38,7 +34,22 @@ func TestPreviousReleaseStartsAfterACatalogRecovery(t *testing.T) {
 	for _, node := range nodes {
 		runOnDisk(node, "apply", planPath)
 	}
+}
 
+// v0.5.0 would open the first epoch without the floor that a plan without --min-revision needs, and its catalog would diverge.
+func TestPreviousReleaseStartsAfterACatalogRecoveryOnlyWithAMinimumRevision(t *testing.T) {
+	f := startCluster(t, buildRelease(t, previousRelease))
+	f.writeObjects("before the recovery")
+	expected, revision := f.listObjects()
+	status := f.GetStatus(t)
+	f.Crash(t)
+
+	recoverCatalog(t, status.Nodes)
+	for _, node := range status.GetNodesWithRole(harness.RoleCoordinator) {
+		require.ErrorContains(t, f.runNodeUntilExit(node), "format version is 6")
+	}
+
+	recoverCatalog(t, status.Nodes, "--min-revision", fmt.Sprint(revision))
 	f.Start(t)
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)

@@ -144,7 +144,9 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *catalogstate.Bootstra
 	hasClusterReply := slices.ContainsFunc(replies, func(reply *probeReply) bool { return reply != nil && reply.ClusterID != 0 })
 	switch report := cmp.Or(b.findReport(coordinators...), b.findReport()); {
 	case isFounder && !hasClusterReply && report.clusterID == 0 && b.loop.GetClusterID() == 0:
-		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
+		voters := b.options.SelectVoters(founding.Coordinators)
+		founding.Coordinators = slices.DeleteFunc(founding.Coordinators, func(node cluster.Node) bool { return !slices.Contains(voters, node.ID) })
+		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators, "voters", voters)
 		return founding
 	case uptime < warningInterval || hasClusterReply && report.clusterID == 0:
 	case report.clusterID != 0 || b.loop.GetClusterID() != 0:
@@ -154,6 +156,16 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *catalogstate.Bootstra
 		b.client.logThrottled("a new cluster needs all configured coordinators and storage nodes; start the missing ones, or remove them from the cluster file", "missing", missing)
 	}
 	return nil
+}
+
+// ListFounders returns the first voters of the catalog, or nil unless this node is one of them.
+func (c *Client) ListFounders() (nodes []domain.NodeID) {
+	if founding := c.bootstrapper.founding; founding != nil {
+		for _, node := range founding.Coordinators {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
 }
 
 func (b *bootstrapper) isOwnDisk(node cluster.Node) bool {

@@ -34,6 +34,8 @@ type Options struct {
 	// OtherNodes are further configured nodes. A cluster is not founded if one of them knows one, or has a
 	// disk and does not answer. DisklessNodes are those of them that are only gateways.
 	OtherNodes, DisklessNodes []domain.NodeID
+	// SelectVoters returns the coordinators that found the catalog's group, including the first. A coordinator needs it.
+	SelectVoters func(coordinators []cluster.Node) []domain.NodeID
 	// KeyPrefix and Settings take effect only if this node founds the cluster.
 	KeyPrefix string
 	Settings  cluster.Settings
@@ -57,8 +59,8 @@ func (o *Options) validate() error {
 		return errors.New("the node has no role")
 	case !o.Node.HasRole(cluster.RoleCoordinator):
 		return nil
-	case o.Host == nil || o.Sequencer == nil:
-		return errors.New("a coordinator needs Options.Host and Options.Sequencer")
+	case o.Host == nil || o.Sequencer == nil || o.SelectVoters == nil:
+		return errors.New("a coordinator needs Options.Host, Options.Sequencer and Options.SelectVoters")
 	}
 	return o.Settings.Validate()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
@@ -131,6 +132,7 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 	node.Run(func() {
 		node.sequencer = sequencer.NewClient(node.Loop, node.view)
 		options := Options{
+			SelectVoters: placement.SelectFoundingVoters,
 			Node:         cluster.Node{Roles: []cluster.Role{role}, PeerAddress: fmt.Sprintf("node%d:7000", id)},
 			Coordinators: c.coordinators, OtherNodes: c.otherNodes, KeyPrefix: "/registry", Settings: c.settings, Sequencer: node.sequencer,
 			GetReport: func() Report {

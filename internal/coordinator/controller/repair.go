@@ -53,6 +53,10 @@ func (c *replicaController) repairReplicas(task *eventloop.Task) {
 
 // tryReplacement executes a command that was planned from the current view.
 func (c *replicaController) tryReplacement(task *eventloop.Task, command catalogstate.PlannedReplacement) bool {
+	// A new replica could run v0.5.0, which must not apply the entry that sets the floor of a recovered catalog.
+	if command.Shard == domain.CatalogShard && c.View.GetState().NeedsFloor() {
+		return false
+	}
 	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
 	return c.TryCommand(task, command)
 }
@@ -141,14 +145,14 @@ func (c *replicaController) planRedirection(state *cluster.State, shard cluster.
 }
 
 // isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
-// an even number of voters that tolerates no more failures than the odd number below it.
+// a number of voters at which the catalog would not stay.
 func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) bool {
 	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
 	if !canShrink(d.shard) || d.shard.IsReconfiguring() {
 		return false
 	}
 	if !node.IsDraining {
-		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0 && len(voters) != cluster.ZonedCoordinatorCount
+		return d.cause == placement.CauseDeadNode && !placement.IsVoterCount(len(voters))
 	}
 	return c.Nodes.IsDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
 		status := c.Groups.ObserveShard(d.shard.ID).FindReplica(voter)

@@ -18,31 +18,58 @@ import (
 const minUsablePlanCount = 5
 
 // moveReplicas improves the placement of healthy groups: it separates their replicas by zone, evens out
-// the nodes' numbers of replicas, and adds spare coordinators to the catalog. A move is a repair whose old
+// the nodes' numbers of replicas, and gives the catalog the voters of placement.PlanVoters. A move is a repair whose old
 // replica votes until the new one has caught up, so it never lowers a group's redundancy.
 func (c *replicaController) moveReplicas(task *eventloop.Task) {
 	usablePlanCounts := map[domain.NodeID]int{}
 	for ; ; task.Sleep(c.Loop.Tuning.Placement.ReplicaMoveInterval) {
 		for _, node := range c.View.GetState().Nodes {
-			usablePlanCounts[node.ID]++
-			if report, isFound := c.Nodes.FindRecentReport(node.ID); !isFound || report.IsLowOnSpace || node.SlowResource != "" {
+			if usablePlanCounts[node.ID]++; !c.isUsableDestination(node) {
 				delete(usablePlanCounts, node.ID)
 			}
 		}
 		for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleStorage} {
 			state := c.View.GetState()
-			if len(state.Routing) == 0 || state.IsIngesting {
+			if !canMoveReplicas(state) {
 				break
 			}
-			destinations := slices.DeleteFunc(c.Nodes.ListHosts(state, role), func(host placement.Node) bool {
-				return usablePlanCounts[host.ID] < minUsablePlanCount || c.repairs.hasStalledRecently(host)
-			})
-			for _, command := range c.planReplicaMoves(state, role, destinations) {
+			isRecent := func(host placement.Node) bool { return usablePlanCounts[host.ID] < minUsablePlanCount }
+			destinations := c.listDestinations(state, role)
+			// Without a recent spare, the catalog might shrink just before it can grow.
+			if role == cluster.RoleCoordinator && slices.ContainsFunc(destinations, func(host placement.Node) bool { return isRecent(host) && !host.Penalty.IsActive }) {
+				continue
+			}
+			for _, command := range c.planReplicaMoves(state, role, slices.DeleteFunc(destinations, isRecent)) {
 				c.startReplicaMove(task, *state.FindShard(command.Shard), command)
 			}
 		}
 	}
 }
+
+func (c *replicaController) isUsableDestination(node cluster.Node) bool {
+	report, isFound := c.Nodes.FindRecentReport(node.ID)
+	return isFound && !report.IsLowOnSpace && node.SlowResource == ""
+}
+
+// listDestinations returns the nodes with role that can receive a move now.
+func (c *replicaController) listDestinations(state *cluster.State, role cluster.Role) []placement.Node {
+	return slices.DeleteFunc(c.Nodes.ListHosts(state, role), func(host placement.Node) bool {
+		return !c.isUsableDestination(*state.FindNode(host.ID)) || c.repairs.hasStalledRecently(host)
+	})
+}
+
+// IsCatalogChangePending reports whether the catalog's group is about to gain or lose a voter. It passes through
+// sizes that may depend on one zone, so its current voters do not show whether a stop is safe.
+func (c *replicaController) IsCatalogChangePending(state *cluster.State) bool {
+	group := state.FindShard(domain.CatalogShard)
+	isDraining := func(voter domain.ReplicaID) bool {
+		return state.FindNode(voter.GetNode()).IsDraining && c.describeDrainObstacle(state, *group, voter) == ""
+	}
+	return group != nil && (slices.ContainsFunc(group.ListVoters(), isDraining) ||
+		canMoveReplicas(state) && len(c.planReplicaMoves(state, cluster.RoleCoordinator, c.listDestinations(state, cluster.RoleCoordinator))) > 0)
+}
+
+func canMoveReplicas(state *cluster.State) bool { return len(state.Routing) > 0 && !state.IsIngesting }
 
 // planReplicaMoves covers the groups that nodes with role host. It leaves one of the concurrent repairs
 // unused, and gives a node one replica at a time.
@@ -69,17 +96,30 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 			})
 		}
 	}
-	if role == cluster.RoleCoordinator && len(sets) > 0 {
-		if added := placement.PlanGrowth(sets[0].Members, destinations); len(added) > 0 {
+	for _, move := range placement.PlanReplicaMoves(sets, destinations, limit) {
+		commands = append(commands, catalogstate.ReplaceReplica{Shard: move.Shard, Old: findVoter(state, move.Shard, move.Source), Node: move.Destination})
+	}
+	// The number of voters is planned only once they are spread over the zones.
+	if role == cluster.RoleCoordinator && len(sets) > 0 && len(commands) == 0 {
+		spares := slices.DeleteFunc(destinations, func(host placement.Node) bool { return findVoter(state, domain.CatalogShard, host.ID) != 0 })
+		switch added, removed := placement.PlanVoters(sets[0].Members, spares); {
+		case len(added) > 0:
 			return []catalogstate.ReplaceReplica{{Shard: domain.CatalogShard, Node: added[0]}}
+		case len(removed) > 0:
+			return []catalogstate.ReplaceReplica{{Shard: domain.CatalogShard, Old: findVoter(state, domain.CatalogShard, removed[0])}}
 		}
 	}
-	for _, move := range placement.PlanReplicaMoves(sets, destinations, limit) {
-		voters := state.FindShard(move.Shard).ListVoters()
-		old := voters[slices.IndexFunc(voters, func(voter domain.ReplicaID) bool { return voter.GetNode() == move.Source })]
-		commands = append(commands, catalogstate.ReplaceReplica{Shard: move.Shard, Old: old, Node: move.Destination})
-	}
 	return commands
+}
+
+// findVoter returns the replica of shard on node that is not leaving, or zero.
+func findVoter(state *cluster.State, shard domain.ShardID, node domain.NodeID) domain.ReplicaID {
+	for _, voter := range state.FindShard(shard).ListVoters() {
+		if voter.GetNode() == node {
+			return voter
+		}
+	}
+	return 0
 }
 
 // canMoveReplica reports whether all replicas of the group are caught up, and nothing else is changing it.

@@ -67,6 +67,13 @@ func (s *OfflineStore) SetLSN(disk domain.DiskID, sequence uint64) {
 	s.host.witness.SetSequence(disk, sequence)
 }
 
+// SetRequiresFormat6 selects whether v0.5.0 refuses the disk although format 5 is active. It must be the last change
+// before Commit, since later ones could use format 6.
+func (s *OfflineStore) SetRequiresFormat6(isRequired bool) {
+	s.RaiseActiveVersion(codec.Version6)
+	s.host.witness.SetRequiresFormat6(isRequired)
+}
+
 // IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new
 // copy of the store is recognized only with Options.GetFileIdentity.
 func (s *OfflineStore) IsSuspectReplica(id domain.ReplicaID) bool {

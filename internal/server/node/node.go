@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
@@ -111,7 +112,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 
 	catalogOptions := catalog.Options{
 		Node: n.self, KeyPrefix: options.KeyPrefix, Settings: options.Settings, Sequencer: n.Sequencer, GetReport: n.createReport,
-		MaxVersion: options.MaxVersion,
+		MaxVersion: options.MaxVersion, SelectVoters: placement.SelectFoundingVoters,
 	}
 	for _, node := range options.Nodes {
 		if node.HasRole(cluster.RoleCoordinator) {

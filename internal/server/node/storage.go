@@ -89,7 +89,7 @@ func (n *Node) newWitnessCache() func() witness.Members {
 	var state *cluster.State
 	var witnesses witness.Members
 	return func() witness.Members {
-		if state != n.View.GetState() {
+		if state != n.View.GetState() || state.Version == 0 {
 			state, witnesses = n.View.GetState(), n.getWitnesses()
 		}
 		return witnesses
@@ -97,7 +97,7 @@ func (n *Node) newWitnessCache() func() witness.Members {
 }
 
 // getWitnesses takes the witnesses from the catalog, since a cluster file may be partial or out of
-// date. Only a coordinator falls back on that file: it may have to found the cluster.
+// date. Only a coordinator falls back on that file, until it has a founding record, which omits the spares.
 func (n *Node) getWitnesses() (witnesses witness.Members) {
 	state := n.View.GetState()
 	witnesses.CatalogVersion, witnesses.Coordinators = state.Version, state.ListWitnessCoordinators()
@@ -108,7 +108,9 @@ func (n *Node) getWitnesses() (witnesses witness.Members) {
 				witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
 			}
 		}
-		slices.Sort(witnesses.Coordinators)
+		if slices.Sort(witnesses.Coordinators); n.Catalog != nil && len(n.Catalog.ListFounders()) > 0 {
+			witnesses.Coordinators = n.Catalog.ListFounders()
+		}
 	}
 	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
 		for _, member := range catalog.Replicas {

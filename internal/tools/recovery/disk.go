@@ -256,6 +256,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base, Rollbacks: plan.Rollbacks}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
+		store.SetRequiresFormat6(plan.excludesFormat5Program(disk.Node))
 		return store.Commit()
 	})
 }

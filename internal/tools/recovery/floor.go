@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -47,4 +48,10 @@ func removeReportTimes(reports []Report) []Report {
 		reports[index].Time = time.Time{}
 	}
 	return reports
+}
+
+// excludesFormat5Program reports whether v0.5.0 must refuse the disk of node. That program would apply the entry that opens
+// the first epoch without its floor, so its replica of the catalog would diverge. Later replicas start from a state after that entry.
+func (p *Plan) excludesFormat5Program(node domain.NodeID) bool {
+	return p.State.NeedsFloor() && p.State.GetFormatVersion() < codec.Version6 && p.State.FindShard(domain.CatalogShard).HasReplicaOn(node)
 }

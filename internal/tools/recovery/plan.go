@@ -107,6 +107,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	}
 	p.initializeState(reports, floor)
 	p.addNodes(reports)
+	p.foundCatalog(reports)
 	p.acceptRollbacks(reports, groups)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	p.keepUnfinishedIngest(groups)
@@ -273,7 +274,7 @@ func (p *planner) initializeState(reports []Report, base domain.Revision) {
 }
 
 // selectFormatVersion keeps the active version, so that the nodes can still go back to the release before an upgrade.
-// A coordinator cannot if the plan has cluster.State.NeedsFloor, because v0.5.0 opens the first epoch without that floor.
+// Plan.excludesFormat5Program has the exception.
 func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 	version := p.previous.FormatVersion
 	for _, report := range reports {
@@ -285,9 +286,8 @@ func (p *planner) selectFormatVersion(reports []Report) codec.Version {
 	return max(version, rafthost.MinOfflineVersion)
 }
 
-// addNodes registers the inspected nodes, and founds the catalog's group and the sequencer on the coordinators.
+// addNodes registers the inspected nodes.
 func (p *planner) addNodes(reports []Report) {
-	var coordinators []domain.NodeID
 	for _, report := range reports {
 		node := p.addNode(report.Node, report.Disk)
 		if len(report.Replicas) == 0 {
@@ -295,15 +295,30 @@ func (p *planner) addNodes(reports []Report) {
 		} else if isRolledBack(report, reports) || slices.ContainsFunc(report.Replicas, func(r Replica) bool { return r.IsSuspect }) {
 			p.addAction("Node %d has a copied, rolled-back or damaged disk, whose replicas count toward no majority.", node.ID)
 		}
-		if node.HasRole(cluster.RoleCoordinator) {
-			coordinators = append(coordinators, node.ID)
-		}
 		if node.HasRole(cluster.RoleStorage) {
 			p.hosts = append(p.hosts, placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: len(report.Replicas)})
 		}
 	}
-	p.foundShard(domain.CatalogShard, coordinators, nil)
+}
+
+// foundCatalog founds the catalog's group and the sequencer. Within a zone, it prefers disks that are not rolled back.
+func (p *planner) foundCatalog(reports []Report) {
+	var intact, rolledBack []cluster.Node
+	for _, node := range p.State.Nodes {
+		switch {
+		case !node.HasRole(cluster.RoleCoordinator):
+		case slices.ContainsFunc(reports, func(r Report) bool { return r.Node == node.ID && isRolledBack(r, reports) }):
+			rolledBack = append(rolledBack, node)
+		default:
+			intact = append(intact, node)
+		}
+	}
+	voters := placement.SelectFoundingVoters(slices.Concat(intact, rolledBack))
+	p.foundShard(domain.CatalogShard, voters, nil)
 	p.State.Sequencer.Members = p.State.ListSequencerCandidates()
+	if p.excludesFormat5Program(voters[0]) {
+		p.addAction("v0.5.0 will refuse the data directories of the coordinators %v. A plan with --min-revision lets them go back to it.", voters)
+	}
 }
 
 func (p *planner) addNode(id domain.NodeID, disk domain.DiskID) cluster.Node {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
@@ -25,7 +24,7 @@ func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
 	for _, report := range rolledBack {
 		wasAccepted := slices.ContainsFunc(reports, func(r Report) bool { return r.AcceptedRollbacks[report.Disk] > report.Sequence })
 		if wasAccepted || slices.ContainsFunc(groups, func(g *group) bool { return g.best.Log.ID.GetNode() == report.Node }) ||
-			2*len(intact) <= len(founders) && p.State.FindNode(report.Node).HasRole(cluster.RoleCoordinator) {
+			2*len(intact) <= len(founders) && p.State.FindShard(domain.CatalogShard).HasReplicaOn(report.Node) {
 			p.Rollbacks[report.Disk] = report.Sequence + 1
 		} else {
 			p.RefusedRollbacks[report.Disk] = report.Sequence + 1

@@ -70,6 +70,9 @@ func (r *Reporter) listProblems(state *cluster.State, types []admin.Type) []admi
 		problem.AffectedTypes = listAffectedTypes(state, types, listHostedShards(state, node.ID)...)
 		risks = append(risks, problem)
 	}
+	if r.Replicas.IsCatalogChangePending(state) {
+		risks = append(risks, admin.Problem{Description: "the catalog is about to change its voters; stop no coordinator yet"})
+	}
 	risks = append(risks, listSequencerProblems(state)...)
 	risks = append(risks, listDeletionProblems(state)...)
 	risks = append(risks, listBackupProblems(state, r.Loop.GetWallTime())...)

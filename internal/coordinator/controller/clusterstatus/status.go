@@ -29,6 +29,7 @@ type Reporter struct {
 	monitor.Observer
 	Replicas interface {
 		DescribeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string
+		IsCatalogChangePending(state *cluster.State) bool
 	}
 	Moves interface {
 		DescribeMove(move cluster.Move) admin.Move

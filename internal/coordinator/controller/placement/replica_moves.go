@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -109,22 +108,4 @@ func FindCriticalZone(members []Node) (zone string, memberCount int) {
 		}
 	}
 	return "", 0
-}
-
-// PlanGrowth returns the spares that bring members to 6 if those survive the loss of any zone, or else to 5 or 3. It returns none if too few
-// can receive a move, or if a group that survives the loss of any zone would no longer do so.
-func PlanGrowth(members, spares []Node) []domain.NodeID {
-	criticalZone, _ := FindCriticalZone(members)
-	spares = slices.DeleteFunc(slices.Clone(spares), func(node Node) bool { return node.Penalty.IsActive })
-	for _, size := range []int{cluster.ZonedCoordinatorCount, 5, 3} {
-		selected := SelectNodes(slices.Clone(spares), members, size-len(members))
-		grown := slices.Concat(members, slices.DeleteFunc(slices.Clone(spares), func(node Node) bool { return !slices.Contains(selected, node.ID) }))
-		isAtRisk := slices.ContainsFunc(grown[len(members):], func(added Node) bool {
-			return !canReceiveMove(slices.DeleteFunc(slices.Clone(grown), func(node Node) bool { return node.ID == added.ID }), added)
-		})
-		if zone, _ := FindCriticalZone(grown); len(grown) == size && !isAtRisk && (zone == "" || criticalZone != "" && size != cluster.ZonedCoordinatorCount) {
-			return selected
-		}
-	}
-	return nil
 }

@@ -55,11 +55,3 @@ func TestReplicaMovesEndWithSeparateZonesAndEvenCounts(t *testing.T) {
 		}
 	}
 }
-
-func TestGrowthNeverMakesAZoneCritical(t *testing.T) {
-	members := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}}
-	spares := []Node{{ID: 4, Zone: "a"}, {ID: 5, Zone: "a"}, {ID: 6, Zone: "b"}}
-	require.Empty(t, PlanGrowth(members, spares[:2]))
-	require.Equal(t, []domain.NodeID{4, 6}, PlanGrowth(members, spares))
-	require.Equal(t, []domain.NodeID{2, 3}, PlanGrowth(members[:1], members[1:]))
-}

@@ -1,0 +1,82 @@
+package controller_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
+)
+
+// startClusterWithCoordinators configures coordinatorCount coordinators, and returns their IDs.
+func startClusterWithCoordinators(t *testing.T, coordinatorCount int) (c *testCluster, coordinators []domain.NodeID) {
+	c = newCluster(t, 1, 3)
+	c.addNodes(cluster.RoleCoordinator, coordinatorCount-3)
+	for _, configured := range c.options.Nodes {
+		if configured.HasRole(cluster.RoleCoordinator) {
+			coordinators = append(coordinators, configured.ID)
+		}
+	}
+	c.startAllNodes()
+	return c, coordinators
+}
+
+func (c *testCluster) getCatalogGroup() *cluster.Shard {
+	return c.nodes[gatewayID].View.GetState().FindShard(domain.CatalogShard)
+}
+
+func (c *testCluster) requireZoneTolerantVoters(expectedCount int) {
+	c.t.Helper()
+	state, counts := c.nodes[gatewayID].View.GetState(), map[string]int{}
+	require.Len(c.t, c.getCatalogGroup().Replicas, expectedCount)
+	require.Len(c.t, state.ListWitnessCoordinators(), expectedCount)
+	for _, node := range state.ListWitnessCoordinators() {
+		counts[state.FindNode(node).Zone]++
+		require.Less(c.t, 2*counts[state.FindNode(node).Zone], expectedCount)
+	}
+}
+
+func TestSpareCoordinatorLosesAVoteThatItShouldNotHave(t *testing.T) {
+	for coordinatorCount, expectedCount := range map[int]int{4: 3, 7: 6, 8: 6} {
+		t.Run(fmt.Sprint(coordinatorCount, " coordinators"), func(t *testing.T) {
+			c, spares := startClusterWithCoordinators(t, coordinatorCount)
+			require.Len(t, c.getCatalogGroup().Founders, expectedCount)
+			c.requireZoneTolerantVoters(expectedCount)
+
+			// Release v0.6.0 gave every configured coordinator a vote.
+			for _, spare := range slices.DeleteFunc(spares, c.hasCatalogReplica) {
+				c.runTask(func(task *eventloop.Task) {
+					_, err := c.nodes[gatewayID].Catalog.Execute(task, catalogstate.ReplaceReplica{Shard: domain.CatalogShard, Node: spare})
+					require.NoError(t, err)
+				})
+			}
+			c.waitUntil("all coordinators are listed", func() bool { return len(c.getCatalogGroup().Replicas) == coordinatorCount })
+			c.waitUntilHealthy()
+			c.requireZoneTolerantVoters(expectedCount)
+			c.putKey(podKey, 10)
+		})
+	}
+}
+
+func TestDrainOfOneOfFiveCoordinatorsLeavesThreeVoters(t *testing.T) {
+	c, coordinators := startClusterWithCoordinators(t, 5)
+	c.requireZoneTolerantVoters(5)
+	c.waitForGoal(c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: coordinators[0]}))
+	c.waitUntilHealthy()
+	c.requireZoneTolerantVoters(3)
+}
+
+func TestStatusAllowsNoStopBeforeTheCatalogHasGrown(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.startNewNode(cluster.RoleCoordinator, "zone-0")
+	c.startNewNode(cluster.RoleCoordinator, "zone-1")
+	c.waitUntil("the spares have registered", func() bool { return len(c.GetStatus().Nodes) == len(c.options.Nodes) })
+	c.waitUntilHealthy()
+	c.requireZoneTolerantVoters(5)
+}
