@@ -130,7 +130,7 @@ func (a *Authority) ListHosts(name string) ([]string, error) {
 // replaces a single file.
 func (a *Authority) IssueCertificate(subject Subject, validity time.Duration) error {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: subject.Name, Organization: []string{a.clusterName}, OrganizationalUnit: []string{subject.Unit}},
+		Subject:  pkix.Name{CommonName: subject.Name, Organization: []string{a.clusterName}, OrganizationalUnit: listUnits(subject.Unit)},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if len(subject.Hosts) > 0 {

@@ -36,3 +36,14 @@ func TestExpiredAuthorityIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "expired")
 	})
 }
+
+// v0.5.0 lets every certificate write that lacks MetricsUnit.
+func TestReaderCertificateHasTheUnitThatThePreviousReleaseRefuses(t *testing.T) {
+	authority, err := OpenAuthority(t.TempDir(), "test")
+	require.NoError(t, err)
+	require.NoError(t, authority.IssueCertificate(Subject{Name: "reader", Unit: ReaderUnit}, time.Hour))
+	pair, err := loadPairFromBundle(GetFiles(authority.directory, "reader"))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{ReaderUnit, MetricsUnit}, pair.Leaf.Subject.OrganizationalUnit)
+	require.NoError(t, AuthorizeClient(pair.Leaf))
+}

@@ -15,10 +15,19 @@ func AuthorizePeer(certificate *x509.Certificate) error { return CheckUnit(certi
 // AuthorizeClient accepts the certificates that may use the etcd API. It requires no unit, because an
 // API server's certificate often comes from a CA that sets none.
 func AuthorizeClient(certificate *x509.Certificate) error {
-	if HasUnit(certificate, MetricsUnit) {
+	if HasUnit(certificate, MetricsUnit) && !HasUnit(certificate, ReaderUnit) {
 		return fmt.Errorf("certificate %q has the organizational unit %s, which allows only metrics", certificate.Subject, MetricsUnit)
 	}
 	return nil
+}
+
+// listUnits returns the units of a certificate for unit. A reader also has MetricsUnit, so that v0.5.0, which
+// does not know ReaderUnit, refuses it instead of letting it write.
+func listUnits(unit string) []string {
+	if unit == ReaderUnit {
+		return []string{ReaderUnit, MetricsUnit}
+	}
+	return []string{unit}
 }
 
 // HasUnit reports whether certificate has the organizational unit.
