@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -53,7 +54,7 @@ func (s *Service) AnnounceStart(task *eventloop.Task, enableBootRecord func()) {
 	s.host.StoreState()
 	s.createLegacyRecord()
 	if s.advanceSequence(); s.acceptance.isDiskAccepted {
-		s.log.AddValue(startsKey, nil) // The operator has given up the writes that the history lacks.
+		s.log.AddValue(startsKey, codec.Append(nil, &startHistory{})) // The operator has given up the writes that the history lacks.
 	}
 	task.Wait(s.log.AddCallback)
 	for s.disk.Sequence > 0 && !s.host.IsStopping() {
@@ -102,7 +103,7 @@ func (s *Service) GetWait() *Wait {
 	}
 	e := s.getEvidence(s.round)
 	result := e.evaluate()
-	wait := &Wait{Reason: string(result), Absent: e.listAbsent(slices.Concat(e.members.Coordinators, e.members.UnlistedNodes))}
+	wait := &Wait{Reason: string(result), Absent: e.listAbsent(slices.Concat(e.members.Coordinators, e.members.LeavingCoordinators, e.members.UnlistedNodes))}
 	switch {
 	case result == verdictConfirmed:
 		return nil

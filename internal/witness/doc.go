@@ -33,6 +33,7 @@
 //
 // The controller adds, removes or replaces one witness at a time, and first waits until the witnesses have merged under the current list.
 // A merge has its quorum store the list, and every reply names it. So no attester or check completes with the former list afterward.
+// Until the successor of a replaced witness has merged, that witness may be the only intact holder of an LSN, so a quorum may need it too.
 //
 // Everything runs on the node's event loop.
 package witness

@@ -49,6 +49,8 @@ type evidence struct {
 	namedWitness domain.NodeID
 	// isMerge lets the predecessor of self answer for it.
 	isMerge bool
+	// excludesSelf keeps self from counting toward a majority.
+	excludesSelf bool
 	// answers includes that of self.
 	answers map[domain.NodeID]answer
 }
@@ -62,11 +64,11 @@ func (e evidence) listAbsent(nodes []domain.NodeID) []domain.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node domain.NodeID) bool { return !e.isAbsent(node) })
 }
 
-// evaluate returns verdictConfirmed if the answers are a quorum. Those of all coordinators always are, since no further evidence exists.
+// evaluate returns verdictConfirmed if the answers are a quorum. Those of all coordinators are if no further evidence exists.
 func (e evidence) evaluate() verdict {
 	absentCount := len(e.listAbsent(e.members.Coordinators))
 	answerCount := len(e.members.Coordinators) - absentCount
-	if e.kind == quorumOtherMajority && e.members.isWitness(e.self) {
+	if (e.kind == quorumOtherMajority || e.excludesSelf) && e.members.isWitness(e.self) {
 		answerCount--
 	}
 	switch {
@@ -74,7 +76,7 @@ func (e evidence) evaluate() verdict {
 		return verdictUnknownMembers
 	case e.kind == quorumIntactHolder && e.lacksUnlistedNode():
 		return verdictNoUnlistedNode
-	case absentCount == 0:
+	case absentCount == 0 && (e.kind != quorumIntactHolder || !e.lacksPredecessor()):
 		return verdictConfirmed
 	case answerCount < e.members.getMajority():
 		return verdictNoMajority
@@ -92,6 +94,17 @@ func (e evidence) evaluate() verdict {
 func (e evidence) lacksUnlistedNode() bool {
 	nodes := e.members.UnlistedNodes
 	return slices.ContainsFunc(nodes, e.isAbsent) && !slices.ContainsFunc(nodes, func(node domain.NodeID) bool { return e.answers[node].hasCatalog })
+}
+
+// lacksPredecessor reports whether a replaced witness may exist that has not answered, beside a successor that has not
+// merged. An LSN then has W-1 holders in the list, and in an odd list all of those may have lost it.
+func (e evidence) lacksPredecessor() bool {
+	hasSuccessor, isListFinal := false, false
+	for _, node := range e.members.Coordinators {
+		given := e.answers[node]
+		hasSuccessor, isListFinal = hasSuccessor || given.state == StateNew || given.state == stateUnknown, isListFinal || given.isListFinal
+	}
+	return len(e.members.Coordinators)%2 == 1 && hasSuccessor && (slices.ContainsFunc(e.members.LeavingCoordinators, e.isAbsent) || e.members.isReported && !isListFinal)
 }
 
 // hasIntactHolder reports whether fewer than W witnesses can have stored an LSN that no answer shows:

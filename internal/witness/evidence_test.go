@@ -76,3 +76,17 @@ func TestEveryQuorumHasAnIntactHolder(t *testing.T) {
 	}
 	visitStates(nil)
 }
+
+// Node 3 replaces node 4, which has attested an LSN together with node 1.
+func TestAllWitnessesAreNoQuorumWithoutAReplacedHolder(t *testing.T) {
+	e := buildEvidence([]State{StateUnverified, StateVerified, StateNew})
+	for node, given := range e.answers {
+		e.answers[node] = answer{state: given.state}
+	}
+	e.members.isReported = true
+	require.Equal(t, verdictNoIntactHolder, e.evaluate())
+	e.members.LeavingCoordinators, e.members.isReported = []domain.NodeID{4}, false
+	require.Equal(t, verdictNoIntactHolder, e.evaluate())
+	e.answers[4] = answer{state: StateVerified}
+	require.Equal(t, verdictConfirmed, e.evaluate())
+}

@@ -21,10 +21,11 @@ const (
 
 // testDisk is the durable state of a node.
 type testDisk struct {
-	id       domain.DiskID
-	sequence uint64
-	state    State
-	values   map[string][]byte
+	id                  domain.DiskID
+	sequence            uint64
+	state               State
+	values              map[string][]byte
+	lacksCatalogReplica bool
 	// members is the view with which the node starts.
 	members Members
 }
@@ -47,6 +48,7 @@ type testNode struct {
 type testProcess struct {
 	service                 *Service
 	members                 Members
+	startSequence           uint64
 	hasPassed, isRolledBack bool
 	isWriting               bool
 	pending                 testWrite
@@ -62,7 +64,7 @@ func (n *testNode) GetMembers() Members                          { return n.memb
 func (n *testNode) ListPeers() []domain.NodeID                   { return nil }
 func (n *testNode) GetRelay() domain.NodeID                      { return 0 }
 func (n *testNode) IsStopping() bool                             { return n.isRolledBack }
-func (n *testNode) LacksCatalogReplica() bool                    { return false }
+func (n *testNode) LacksCatalogReplica() bool                    { return n.disk.lacksCatalogReplica }
 func (n *testNode) ListReplacedShards() ([]domain.ShardID, bool) { return nil, true }
 func (n *testNode) LiftSuspicion()                               {}
 func (n *testNode) ReportRollback(error, bool)                   { n.isRolledBack = true }
@@ -140,7 +142,7 @@ func newTestCluster(t *testing.T, seed uint64, version codec.Version, coordinato
 
 func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, n := range nodes {
-		n.Node, n.testProcess = c.StartNode(n.id), testProcess{members: n.disk.members}
+		n.Node, n.testProcess = c.StartNode(n.id), testProcess{members: n.disk.members, startSequence: n.disk.sequence}
 		n.Run(func() {
 			n.Loop.JoinCluster(testClusterID)
 			n.service = NewService(n.Loop, n, n, "")

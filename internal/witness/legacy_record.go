@@ -88,6 +88,20 @@ func (s *Service) storeLegacyRecords() {
 	s.log.AddValue(legacyOverridesKey+formerSuffix, formerOverrides)
 }
 
+// HasRunInFormat5 reports whether the log has a record of format 5 or later, for which v0.4.0 refuses the disk.
+func (s *Service) HasRunInFormat5() bool {
+	return slices.ContainsFunc([]string{startsKey, coordinatorsKey, legacyRecordKey}, func(key string) bool { return s.log.GetValue(key) != nil })
+}
+
+// hasOwnStorageQuorum reports whether the nodes that have answered r are a write quorum of the node's own storage witnesses.
+func (s *Service) hasOwnStorageQuorum(r *round) bool {
+	quorum := legacyQuorum{lists: s.getLegacyOwnerFields().StorageLists}
+	return quorum.hasWriteQuorum(func(node domain.NodeID) bool {
+		_, hasAnswered := r.answers[node]
+		return hasAnswered
+	})
+}
+
 // createLegacyRecord keeps v0.5.0 from assuming all storage nodes for a disk without a record.
 func (s *Service) createLegacyRecord() {
 	if len(s.legacy.record.Lists) == 0 && !s.loop.IsVersionActive(codec.Version6) {

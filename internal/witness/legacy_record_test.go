@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -40,6 +41,14 @@ func (c *testCluster) waitUntilRetired(nodes ...*testNode) {
 	}
 }
 
+// startWithoutThirdCoordinator leaves only the first two coordinators running.
+func (c *testCluster) startWithoutThirdCoordinator() {
+	c.startNodes(c.nodes[1], c.nodes[2], c.nodes[4], c.nodes[5])
+	c.waitUntilPassed(c.nodes[1:3]...)
+	c.nodes[4].Crash()
+	c.nodes[5].Crash()
+}
+
 func TestUpgradedCoordinatorNeedsNoStorageNodes(t *testing.T) {
 	c := newUpgradedCluster(t)
 	c.startNodes(c.nodes[1:4]...)
@@ -51,8 +60,7 @@ func TestUpgradedCoordinatorNeedsNoStorageNodes(t *testing.T) {
 // A cluster that v0.6.0 has stalled has a coordinator that is no verified witness. It suffices for the retirement.
 func TestWipedCoordinatorCompletesARetirement(t *testing.T) {
 	c := newUpgradedCluster(t)
-	c.startNodes(c.nodes[1:3]...)
-	c.waitUntilPassed(c.nodes[1:3]...)
+	c.startWithoutThirdCoordinator()
 	require.False(t, c.canAttest(c.nodes[1], c.nodes[2]))
 	wiped := c.nodes[3]
 	wiped.disk = testDisk{id: 30, state: StateWiped, values: map[string][]byte{}, members: wiped.disk.members}
@@ -74,11 +82,11 @@ func TestRetiringCoordinatorStillNeedsItsStorageNodes(t *testing.T) {
 	c.waitUntil("the disk is retiring", func() bool { return owner.hasStoredRecord(retiringLegacyRecord) })
 	absent.Crash()
 	require.False(t, c.canAttest(owner, other))
-	c.startNodes(owner)
+	c.startNodes(owner, c.nodes[4], c.nodes[5])
 	c.waitUntilPassed(owner)
-	require.False(t, c.canAttest(owner, other))
-	c.startNodes(c.nodes[4:6]...)
 	require.True(t, c.canAttest(owner, other))
+	c.nodes[4].Crash()
+	require.False(t, c.canAttest(owner, other))
 	require.True(t, owner.hasStoredRecord(retiringLegacyRecord))
 
 	c.startNodes(absent)
@@ -116,4 +124,46 @@ func TestWipedCoordinatorRestoresTheOverrides(t *testing.T) {
 	c.RunFor(time.Second)
 	c.startNodes(wiped)
 	require.EqualValues(t, overrides, wiped.service.listOverrides(c.nodes[1].disk.id))
+}
+
+// Since the boot record was written, v0.5.0 has started without it, beside the absent coordinator and the storage nodes.
+func TestStaleBootRecordDoesNotAcceptASnapshotOfThePreviousRelease(t *testing.T) {
+	c := newUpgradedCluster(t)
+	owner := c.nodes[1]
+	for _, n := range c.nodes[4:7] {
+		n.disk.values[lsnsKey] = codec.Append(nil, &lsnList{LSNs: []DurableLSN{{Disk: owner.disk.id, Incarnation: 1, Start: 1, Sequence: 9}}})
+	}
+	c.startNodes(owner, c.nodes[2])
+	require.False(t, c.RunUntil(testTimeout, func() bool { return owner.hasPassed }))
+	c.startNodes(c.nodes[4])
+	c.waitUntil("the rollback is detected", func() bool { return owner.isRolledBack })
+}
+
+func TestProbeNamesTheStorageWitnessesOfEachCoordinator(t *testing.T) {
+	c := newUpgradedCluster(t)
+	c.startWithoutThirdCoordinator()
+	probeQuorums := func() (quorums []StorageQuorum) {
+		c.RunFor(3 * reportInterval)
+		n := c.nodes[1]
+		n.Run(func() {
+			n.Loop.StartTask(func(task *eventloop.Task) {
+				quorums = n.service.ProbeStorageQuorums(task, func(node domain.NodeID) domain.DiskID { return c.nodes[node].disk.id }, time.Second)
+			})
+		})
+		c.waitUntil("the probe ends", func() bool { return quorums != nil })
+		return quorums
+	}
+	quorums := probeQuorums()
+	for _, quorum := range quorums[:2] {
+		require.Equal(t, []domain.NodeID{4, 5, 6}, quorum.Nodes)
+		require.True(t, quorum.IsSatisfied(func(node domain.NodeID) bool { return node != 4 }))
+		require.False(t, quorum.IsSatisfied(func(node domain.NodeID) bool { return node == 4 }))
+	}
+	require.Nil(t, quorums[2].IsSatisfied)
+
+	c.startNodes(c.nodes[3])
+	c.waitUntilRetired(c.nodes[1:4]...)
+	for _, quorum := range probeQuorums() {
+		require.True(t, quorum.IsSatisfied(func(domain.NodeID) bool { return false }))
+	}
 }

@@ -12,7 +12,7 @@ type Members struct {
 	CatalogVersion uint64
 	// Coordinators are the witnesses, in ascending order.
 	Coordinators []domain.NodeID
-	// LeavingCoordinators have been removed or replaced. They only pass their LSNs on to their successors.
+	// LeavingCoordinators have been removed or replaced. They count toward no majority, but may have LSNs that their successors lack.
 	LeavingCoordinators []domain.NodeID
 	// StorageNodes and UnlistedNodes are empty unless this node is the only one in Coordinators. The StorageNodes are then
 	// told its LSN and asked at its start, but belong to no quorum. The UnlistedNodes have a disk or a role that only
@@ -20,6 +20,8 @@ type Members struct {
 	StorageNodes, UnlistedNodes []domain.NodeID
 	// IsIncomplete is true while the node has yet to learn the coordinators. There is no quorum then.
 	IsIncomplete bool
+	// isReported is true if Coordinators is from a message, so that LeavingCoordinators is unknown.
+	isReported bool
 }
 
 func (m Members) isWitness(node domain.NodeID) bool { return slices.Contains(m.Coordinators, node) }
@@ -68,7 +70,7 @@ func (s *Service) getReportedList() coordinatorList {
 func (s *Service) getMembers() Members {
 	members, reported := s.host.GetMembers(), s.getReportedList()
 	if reported.CatalogVersion > members.CatalogVersion && !slices.Equal(reported.Nodes, members.Coordinators) {
-		return Members{CatalogVersion: reported.CatalogVersion, Coordinators: reported.Nodes, IsIncomplete: members.IsIncomplete}
+		return Members{CatalogVersion: reported.CatalogVersion, Coordinators: reported.Nodes, IsIncomplete: members.IsIncomplete, isReported: true}
 	}
 	members.CatalogVersion = max(members.CatalogVersion, reported.CatalogVersion)
 	return members

@@ -37,6 +37,8 @@ func (s *Service) getEvidence(r *round) evidence {
 		e.kind = quorumOtherMajority
 	} else if !r.isMerge() && s.disk.IsCurrent && (!s.disk.IsSuspect || s.phase != phaseComparing) {
 		e.kind = quorumMajority
+		// A start of v0.5.0 without the BootRecord may have reached only one other coordinator and the storage witnesses.
+		e.excludesSelf = s.phase == phaseComparing && !s.hasOwnStorageQuorum(r)
 	}
 	return e
 }
@@ -44,11 +46,9 @@ func (s *Service) getEvidence(r *round) evidence {
 // listRecipients returns the nodes that r asks.
 func (s *Service) listRecipients(r *round) []domain.NodeID {
 	members := s.getMembers()
-	nodes := slices.Concat(members.Coordinators, members.UnlistedNodes)
-	if r.isMerge() {
-		nodes = append(nodes, members.LeavingCoordinators...)
-	} else {
-		nodes = slices.Concat(nodes, members.StorageNodes, s.host.ListPeers())
+	nodes := slices.Concat(members.Coordinators, members.LeavingCoordinators, members.UnlistedNodes)
+	if !r.isMerge() {
+		nodes = slices.Concat(nodes, members.StorageNodes, s.host.ListPeers(), (&legacyQuorum{lists: s.getLegacyOwnerFields().StorageLists}).listNodes())
 	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node domain.NodeID) bool { return node == s.loop.ID })

@@ -185,7 +185,8 @@ func (s *State) OpenDisk(record raftstore.DiskRecord, bootRecord witness.BootRec
 		id = s.startID
 	}
 	// The last process may have ended between a log write and its record. A lower record has missed a process.
-	s.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
+	// Before format 5, a release that writes no record may have run since.
+	s.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1 && s.witness.HasRunInFormat5()
 	if id != "" {
 		s.suspectDisk(id, s.store.ListReplicas())
 	} else if s.store.GetLog().GetValue(recordKey) == nil && len(s.store.ListReplicas()) == 0 {
