@@ -41,5 +41,5 @@ This program reports those on its disk, restores them in a merge, and applies th
 | Node | Effect |
 |---|---|
 | An attester of v0.5.0 or v0.6.0 | It takes the lists and the epoch from the owner's reply, so it needs no storage node for a retired owner. |
-| An owner of v0.6.0 | It keeps its frozen list until it is upgraded. |
+| An owner of v0.6.0 | It keeps its frozen list until it is upgraded. Status reports the stops that this forbids. |
 | A retired owner that goes back to v0.5.0 | It hands over to a current list. It ignores overrides for good, so [N171](bugs/N171-returning-coordinator-needs-removed-nodes.md) returns for its disk. |

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 func init() { addCommand(newStatusCommand) }
@@ -47,13 +44,13 @@ func newStatusCommand() *cobra.Command {
 			callError := connection.callAdmin(ctx, admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true, AwaitsHeartbeats: requiresSafety}, &status)
 			err := callError
 			if err == nil && requiresSafety {
-				err = checkSafeToStop(status)
+				err = status.CheckSafeToStop()
 			}
 			if err == nil && requiresZone {
-				err = checkSafeToStopZone(status, *zone)
+				err = status.CheckSafeToStopZone(*zone)
 			}
 			switch {
-			case errors.Is(err, errUnknownZone):
+			case errors.Is(err, admin.ErrUnknownZone):
 				return err
 			case err != nil && ctx.Err() == nil && time.Now().Before(deadline):
 			case callError != nil:
@@ -64,42 +61,4 @@ func newStatusCommand() *cobra.Command {
 		}
 	}
 	return command
-}
-
-func checkSafeToStop(status admin.Status) error {
-	for _, problem := range status.Problems {
-		if !problem.IsAdvisory {
-			return fmt.Errorf("it is not safe to stop a node: %s", problem.Description)
-		}
-	}
-	return nil
-}
-
-var errUnknownZone = errors.New("no node is in zone")
-
-// checkSafeToStopZone requires a status that has passed checkSafeToStop, in which every replica is a live voter and caught up.
-func checkSafeToStopZone(status admin.Status, zone string) error {
-	isInZone, gatewayCounts := map[domain.NodeID]bool{}, map[bool]int{}
-	for _, node := range status.Nodes {
-		if node.Zone == zone {
-			isInZone[node.ID] = true
-		}
-		if slices.Contains(node.Roles, string(cluster.RoleGateway)) {
-			gatewayCounts[node.Zone == zone]++
-		}
-	}
-	if len(isInZone) == 0 {
-		return fmt.Errorf("%w %q", errUnknownZone, zone)
-	}
-	if gatewayCounts[true] > 0 && gatewayCounts[false] == 0 {
-		return fmt.Errorf("it is not safe to stop zone %q: it has all gateways", zone)
-	}
-	for _, group := range append([]admin.Shard{status.Catalog}, status.Shards...) {
-		remaining := slices.DeleteFunc(slices.Clone(group.Replicas), func(node domain.NodeID) bool { return isInZone[node] })
-		if 2*len(remaining) <= len(group.Replicas) {
-			return fmt.Errorf("it is not safe to stop zone %q: %s has only %d of its %d replicas in other zones", zone,
-				selectText(group.ID == domain.CatalogShard, "the catalog", fmt.Sprint("shard ", group.ID)), len(remaining), len(group.Replicas))
-		}
-	}
-	return nil
 }

@@ -71,8 +71,8 @@ func TestStatusOfAThousandNodesFitsOnAScreenWithProblemsFirst(t *testing.T) {
 }
 
 func TestZoneIsSafeToStopOnlyIfEveryGroupAndAGatewayRemain(t *testing.T) {
-	require.NoError(t, checkSafeToStopZone(newZonedStatus(2), "0"))
-	require.ErrorIs(t, checkSafeToStopZone(newZonedStatus(2), "a"), errUnknownZone)
+	require.NoError(t, new(newZonedStatus(2)).CheckSafeToStopZone("0"))
+	require.ErrorIs(t, new(newZonedStatus(2)).CheckSafeToStopZone("a"), admin.ErrUnknownZone)
 	for expected, movedNodes := range map[string][]int{
 		"it has all gateways": {2, 3}, "the catalog has only 3 of its 6 replicas": {5}, "shard 2 has only 1 of its 3 replicas": {14},
 	} {
@@ -80,6 +80,6 @@ func TestZoneIsSafeToStopOnlyIfEveryGroupAndAGatewayRemain(t *testing.T) {
 		for _, id := range movedNodes {
 			status.Nodes[id-1].Zone = "0"
 		}
-		require.ErrorContains(t, checkSafeToStopZone(status, "0"), expected)
+		require.ErrorContains(t, status.CheckSafeToStopZone("0"), expected)
 	}
 }

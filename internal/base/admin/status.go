@@ -119,4 +119,6 @@ type Problem struct {
 	AffectedTypes []string `json:"affected_types,omitempty"`
 	// IsAdvisory marks a problem despite which it is safe to stop any one node.
 	IsAdvisory bool `json:"is_advisory,omitempty"`
+	// UnsafeZones names the zones that the cluster needs although each Raft group has a majority without them.
+	UnsafeZones []string `json:"unsafe_zones,omitempty"`
 }

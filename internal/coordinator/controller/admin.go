@@ -34,7 +34,7 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 		body, err = client.CallAdmin(task, request.Method, request.Body, forwardTimeout)
 	}
 	if errors.Is(err, catalogstate.ErrUnavailable) {
-		err = admin.MarkRetryable(err)
+		err = admin.MarkRetryable(fmt.Errorf("the catalog is unavailable: %s", client.DescribeOutage(task)))
 	} else if refusal, isSuperseded := errors.AsType[catalog.SupersededError](err); isSuperseded {
 		err = admin.MarkSuperseded(err, refusal.RefusalVersion)
 	}

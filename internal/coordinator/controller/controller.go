@@ -31,6 +31,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/clusterstatus"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // Options configure a controller. A zero duration or rate selects its default.
@@ -39,8 +40,8 @@ type Options struct {
 	Catalog   monitor.Catalog
 	Shards    monitor.ShardClient
 	Sequencer monitor.Sequencer
-	// ListAbsentWitnesses is that of the node's rafthost.Host.
-	ListAbsentWitnesses func() []domain.NodeID
+	// Witness is that of the node's rafthost.Host.
+	Witness *witness.Service
 	// DeadNodeTimeout is the silence after which a node's replicas are replaced.
 	DeadNodeTimeout time.Duration
 	// FormationTimeout is how long a new cluster waits for absent storage nodes after the latest
@@ -112,7 +113,7 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor) *controller {
 	t := &monitor.Term{
 		Loop: loop, View: options.View, Catalog: options.Catalog, Shards: options.Shards, Sequencer: options.Sequencer,
-		ListAbsentWitnesses: options.ListAbsentWitnesses, DeadNodeTimeout: options.DeadNodeTimeout,
+		Witness: options.Witness, DeadNodeTimeout: options.DeadNodeTimeout,
 	}
 	o := monitor.NewObserver(t)
 	repairs := repairMonitor{Observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}

@@ -137,7 +137,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.Host != nil { // A node that has lost the coordinator role may lead the catalog until its replica has moved.
 		settings := options.Controller
 		settings.View, settings.Catalog, settings.Shards, settings.Sequencer = n.View, n.Catalog, n.Shards, n.Sequencer
-		settings.ListAbsentWitnesses = n.Host.GetWitness().Attester.ListAbsentWitnesses
+		settings.Witness = n.Host.GetWitness()
 		n.controller = controller.Start(loop, settings)
 	}
 	if n.self.HasRole(cluster.RoleGateway) {

@@ -15,7 +15,7 @@ func (r *Reporter) listStallProblems(state *cluster.State, types []admin.Type) (
 	addProblem := func(affectedTypes []string, format string, arguments ...any) {
 		problems = append(problems, admin.Problem{Description: fmt.Sprintf(format, arguments...), AffectedTypes: affectedTypes})
 	}
-	absentWitnesses := r.ListAbsentWitnesses()
+	absentWitnesses := r.Witness.Attester.ListAbsentWitnesses()
 	if len(absentWitnesses) > 0 {
 		addProblem(nil, "commits wait for the witnesses %v, so writes will stall; start those nodes, with an empty disk if theirs is lost", absentWitnesses)
 	}

@@ -66,6 +66,9 @@ func (r *Reporter) GetStatus(task *eventloop.Task, request admin.StatusRequest) 
 			status.Problems = append(status.Problems, admin.Problem{Description: fmt.Sprintf("node %d is loading its cache, so it would serve the requests of a stopped node slowly", node.ID)})
 		}
 	}
+	if status.CheckSafeToStop() == nil {
+		status.Problems = append(status.Problems, r.probeWitnessProblems(task)...)
+	}
 	addVersions(&status, r.View.GetState().GetFormatVersion(), versions)
 	return status, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/witness"
 )
 
 // RetryInterval is the delay between two attempts of a step, and between two checks of a condition.
@@ -58,10 +59,10 @@ type Term struct {
 	Catalog   Catalog
 	Shards    ShardClient
 	Sequencer Sequencer
-	// ListAbsentWitnesses and DeadNodeTimeout are those of controller.Options.
-	ListAbsentWitnesses func() []domain.NodeID
-	DeadNodeTimeout     time.Duration
-	Loop                *eventloop.Loop
+	// Witness and DeadNodeTimeout are those of controller.Options.
+	Witness         *witness.Service
+	DeadNodeTimeout time.Duration
+	Loop            *eventloop.Loop
 	// Changed is broadcast when the catalog or a measurement changes.
 	Changed eventloop.Signal
 }
