@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"hash/fnv"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
@@ -33,12 +35,34 @@ func (c *Client) newProposal(task *eventloop.Task, name string, body []byte) cat
 	return catalogstate.Proposal{ID: id, Since: request.Version, Name: name, Body: body, Fence: request.fence}
 }
 
+// callLifetime bounds how late an interrupted command with a start version takes effect, to within expiryInterval.
+const callLifetime, expiryInterval = 30 * time.Second, 5 * time.Second
+
+// scheduleExpiry makes the current catalog version expire after callLifetime.
+func (c *Client) scheduleExpiry() {
+	version := c.view.GetState().Version
+	c.loop.RunAfter(callLifetime, func() { c.expiredVersion = version })
+}
+
+// refuseExpiredCall supersedes a call whose client has not shown within callLifetime that it still runs. Each version
+// that such a client receives is new, so a running one repeats the command with that of the refusal.
+func (c *Client) refuseExpiredCall(task *eventloop.Task, request *fencedRequest) error {
+	if request.StartVersion == 0 || max(request.ClientVersion, request.StartVersion) > c.expiredVersion {
+		return nil
+	}
+	_, err := c.Execute(task, catalogstate.CreateStartVersion{})
+	return cmp.Or(err, catalogstate.ErrSuperseded)
+}
+
 // runFencedCall returns the result of the first copy of request that has finished.
 func (c *Client) runFencedCall(task *eventloop.Task, request *fencedRequest) (reply []byte, err error) {
 	c.fencedRequests[task] = request
 	defer delete(c.fencedRequests, task)
 	// This command changes nothing. It keeps a late copy from changing the controller's memory.
 	if _, err = c.Execute(task, catalogstate.ReserveRevisions{}); err == nil {
+		err = c.refuseExpiredCall(task, request)
+	}
+	if err == nil {
 		reply, err = c.adminHandler(task, request.Method, request.Body)
 	}
 	if errors.Is(err, catalogstate.ErrUnavailable) {

@@ -104,6 +104,8 @@ type Client struct {
 	announcedLeader     *leader
 	leadershipListeners []func(bool)
 	adminHandler        AdminHandler
+	// expiredVersion is a version that the view already had callLifetime ago, or zero.
+	expiredVersion uint64
 	// fencedRequests holds the request of each task that runs a fenced admin call.
 	fencedRequests map[*eventloop.Task]*fencedRequest
 }
@@ -140,6 +142,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 	}
 	if options.Node.HasRole(cluster.RoleCoordinator) {
 		loop.StartTask(c.bootstrapper.bootstrapCluster)
+		loop.RunEvery(expiryInterval, c.scheduleExpiry)
 	}
 	startClusterCheck(loop, view, options)
 	loop.RunOnceJoined(func() {

@@ -93,6 +93,17 @@ func TestCallIsSupersededOnlyInItsScope(t *testing.T) {
 	}
 }
 
+func TestLateCallTakesEffectOnlyIfItsClientRepeatsIt(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	previous := c.nodes[gatewayID].View.GetState().Settings
+	sendCall := c.startCommand(testCommand{admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Duration(0))}})
+	c.RunFor(40 * time.Second)
+	require.True(t, sendCall())
+	require.Equal(t, previous, c.nodes[gatewayID].View.GetState().Settings)
+	require.False(t, sendCall(), "the repetition")
+	require.Zero(t, c.nodes[gatewayID].View.GetState().Settings.MinRetention)
+}
+
 func TestRefusedCallSupersedesNoCall(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	sendCall := c.startCommand(testCommand{admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)}})
