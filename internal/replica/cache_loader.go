@@ -77,9 +77,11 @@ func (r *replica) selectApplyPace() raftgroup.ApplyPace {
 	return raftgroup.ApplyPaceSuspended
 }
 
-// isFollowing reports whether another replica leads.
+// isFollowing reports whether another replica leads, and can keep its leadership. A slow leader needs a current successor.
 func (r *replica) isFollowing() bool {
-	return r.group.GetLeader() != 0 && r.group.GetLeader() != r.loop.ID
+	leader := r.group.GetLeader()
+	node := r.service.view.GetState().FindNode(leader)
+	return leader != 0 && leader != r.loop.ID && (node == nil || node.SlowResource == "")
 }
 
 func (r *replica) shouldYieldCores() bool {

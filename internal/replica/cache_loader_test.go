@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -98,6 +99,18 @@ func TestFollowersResumeTheirLoadsWithoutTheirLeader(t *testing.T) {
 	c, _ := restartWithColdLeader(t, codec.MaxVersion)
 	c.leader.Pause(time.Hour)
 	c.waitUntil("both followers are warm", func() bool { return c.countWarmFollowers() == 2 })
+}
+
+func TestFollowersOfASlowLeaderResumeTheirLoadsAndApplies(t *testing.T) {
+	c, _ := restartWithColdLeader(t, codec.MaxVersion)
+	revision := c.putKey()
+	for _, follower := range c.followers {
+		state := *follower.service.view.GetState()
+		state.Version, state.Nodes = state.Version+1, []cluster.Node{{ID: c.leader.Loop.ID, SlowResource: cluster.ResourceDisk}}
+		follower.Run(func() { follower.service.view.Publish(&state) })
+	}
+	c.waitUntil("both followers are warm", func() bool { return c.countWarmFollowers() == 2 })
+	c.waitUntil("a follower is current", func() bool { return c.followers[0].service.findReplica(testShard).state.LastRevision == revision })
 }
 
 func TestLeaderSendsNoLoadNoticeBeforeVersion6(t *testing.T) {

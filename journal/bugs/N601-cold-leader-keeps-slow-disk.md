@@ -1,6 +1,6 @@
 # N601: a leader with a slow disk stays until it has loaded its cache, and its shard takes no write
 
-State: open. Found by a model tester, at d7491697. v0.6.0 does not have it.
+State: fixed. Found by a model tester, at d7491697. v0.6.0 does not have it.
 
 ## How it showed
 
@@ -30,4 +30,11 @@ From the code, the logs and the metrics:
 - `ListPeerSamples` (`internal/coordinator/controller/monitor/nodes.go`) gives a cold node no peers, and omits cold peers. Only a latency above 1 s then counts as slow.
 - The leader transfers by itself only once a single log write has lasted 4.5 s.
 
-A possible fix: a leader that is marked as slow, or whose log writes are slow, sends no `loadNotice`, so that its followers catch up.
+## Fix
+
+The disks of cold nodes are compared again, unless a lack of CPU explains the latency. The followers of a leader that is marked as slow yield neither their loads nor their applies.
+In two runs, another replica led after 4.6 and 4.2 s, where one run before the fix took 13.1 s.
+
+Cost: as in v0.6.0, a cold leader whose load saturates its disk can count as slow.
+
+Tests: `TestColdNodeWithASlowDiskLosesItsLeaderships` (controller) and `TestFollowersOfASlowLeaderResumeTheirLoadsAndApplies` (replica).

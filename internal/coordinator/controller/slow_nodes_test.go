@@ -117,6 +117,21 @@ func TestColdNodesAreNotComparedWithOthers(t *testing.T) {
 	}
 }
 
+func TestColdNodeWithASlowDiskLosesItsLeaderships(t *testing.T) {
+	var slowNode domain.NodeID
+	c := startSlowCluster(t, cluster.ResourceDisk, func(id domain.NodeID) bool { return id == slowNode })
+	c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+		if field := reflect.ValueOf(message).Elem().FieldByName("Report"); field.IsValid() && from >= firstStorageID {
+			field.Addr().Interface().(*catalog.Report).IsCold = true
+		}
+		return true
+	}
+	require.NotEmpty(t, c.listLedShards(firstStorageID))
+	slowNode = firstStorageID
+	c.RunFor(5 * time.Second)
+	require.Empty(t, c.listLedShards(firstStorageID))
+}
+
 func TestSlowCatalogLeaderTransfers(t *testing.T) {
 	var slowNode domain.NodeID
 	c := startSlowCluster(t, cluster.ResourceNetwork, func(id domain.NodeID) bool { return id == slowNode })

@@ -128,7 +128,7 @@ func TestDivideEvenlyCutsNoTypeThatFitsInAPart(t *testing.T) {
 }
 
 func TestReliefCutsNoTypeThatCanMoveAsAWhole(t *testing.T) {
-	points := append(listSmallTypePoints(2), newWritePoint(formatKey("type2", 0), 2000), newStoredPoint(formatKey("type2", 0), 4<<30))
+	points := append(listSmallTypePoints(2), newWritePoint(formatKey("type0", 50), 500), newWritePoint(formatKey("type2", 0), 2500), newStoredPoint(formatKey("type2", 0), 4<<30))
 	points = append(points, newStoredPoint(formatKey("type0", 0), 1<<30), newStoredPoint(formatKey("type1", 99), 450<<20))
 	input := newInput(2, points)
 	input.Shards[0].Log = saturatedUsage

@@ -154,15 +154,19 @@ func GetHostRole(shard domain.ShardID) cluster.Role {
 	return cluster.RoleStorage
 }
 
-// ListPeerSamples returns the recent latencies of the Raft peers of node. A cold node compares with no other:
-// as a leader it is busy with its load, and as a follower it serves no requests.
+// ListPeerSamples returns the recent latencies of the Raft peers of node. A cold node is busy with its load as a leader, and
+// serves no requests as a follower. So if either node is cold, only their disks compare, and only if no lack of CPU explains that latency.
 func (m *nodeMonitor) ListPeerSamples(state *cluster.State, node domain.NodeID) (samples []health.Sample) {
-	if m.Catalog.GetContact(node).Report.IsCold {
-		return nil
-	}
+	// A log write waits for a core up to maxCPUWaitCount times.
+	const maxCPUWaitCount = 4
+	own := m.Catalog.GetContact(node).Report
 	for _, peer := range health.ListPeers(state, node) {
-		if report, isFound := m.FindRecentReport(peer); isFound && !report.IsCold {
+		switch report, isFound := m.FindRecentReport(peer); {
+		case !isFound:
+		case !own.IsCold && !report.IsCold:
 			samples = append(samples, report.Latencies)
+		case own.Latencies.Disk > maxCPUWaitCount*own.Latencies.CPU:
+			samples = append(samples, health.Sample{Disk: report.Latencies.Disk})
 		}
 	}
 	return samples
