@@ -14,6 +14,7 @@ It breaks FA4 (a slow node loses its leaderships within 5 s) and FA1 (a stall of
 | Build | The disk becomes slow | Time until another leader | Longest time without a put |
 |---|---|---|---|
 | d7491697, two runs | While the leader is cold | 18.0 and 19.2 s | 13.3 and 17.6 s |
+| 18698036, one run | While the leader is cold | 22.7 s | 16.3 s |
 | d7491697, one run | After all replicas are warm | 3.3 s | 0.7 s |
 | v0.6.0, one run | While the leader is cold | 3.5 s | 3.5 s |
 
