@@ -35,11 +35,17 @@ func (g *Gateway) IsUnchangedAt(task *eventloop.Task, span keyspace.Span, revisi
 	}
 }
 
+// precedesErasure reports whether the revision after revision is State.ErasureRevision, and has been issued.
+func (g *Gateway) precedesErasure(revision domain.Revision) bool {
+	state := g.getState()
+	return revision > 0 && revision == state.ErasureRevision-1 && revision < max(state.RequestedCompactRevision, g.GetKnownRevision())
+}
+
 // resolveErasedSnapshot raises a snapshot that only Defragment compacts. It does not trust State.ErasureRevision to have
 // no write, since v0.6.0 has selected such revisions too.
 func (r *listReader) resolveErasedSnapshot(task *eventloop.Task) error {
 	state := r.gateway.getState()
-	if r.snapshot <= 0 || r.snapshot != state.ErasureRevision-1 || r.snapshot >= state.RequestedCompactRevision || r.request.Span.IsEmpty() {
+	if !r.gateway.precedesErasure(r.snapshot) || r.request.Span.IsEmpty() {
 		return nil
 	}
 	isUnchanged, err := r.gateway.IsUnchangedAt(task, r.request.Span, state.ErasureRevision)

@@ -51,6 +51,25 @@ func TestDefragmentKeepsTheCompactionRevisionReadable(t *testing.T) {
 	}
 }
 
+func TestDefragmentExpiresNoRunningListAtTheCompactionRevision(t *testing.T) {
+	c := startCluster(t, 1, 3, gateway.Options{})
+	request := gateway.ListRequest{Span: typeSpan, Revision: c.writeAllShards()}
+	require.NoError(t, c.compact(request.Revision))
+	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
+		if _, isScan := message.(*wire.ScanRequest); isScan {
+			return 200 * time.Millisecond
+		}
+		return 0
+	}
+	result, err := callGateway(c, func(done func(*gateway.Chunk, error)) {
+		c.startList(request, time.Millisecond, done)
+		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) { _ = c.components.Erasure.EraseCompactedValues(task) }) // Its effect is checked below.
+	})
+	require.NoError(t, err)
+	c.checkList(request, result)
+	c.waitUntil("the next revision is compacted", func() bool { return c.components.View.GetState().CompactRevision > request.Revision })
+}
+
 // v0.6.0 compacts the next revision whether or not that has a write.
 func TestReadBeforeAnErasureRevisionWithAWriteExpires(t *testing.T) {
 	c := startCluster(t, 1, 3, gateway.Options{})

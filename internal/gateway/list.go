@@ -257,8 +257,8 @@ func (l *List) run(task *eventloop.Task) {
 	if errors.Is(err, ErrHiddenRevision) && l.request.Revision <= 0 && !l.hasSentChunk {
 		err = l.replaceHiddenSnapshot(task)
 	}
-	// An unpinned list whose snapshot expired in the queue takes a newer one.
-	if errors.Is(err, ErrCompacted) && l.request.Revision <= 0 && !l.hasSentChunk && l.expiryCount < maxExpiries {
+	// An unpinned list whose snapshot expired in the queue takes a newer one, and one that Defragment has expired an equal one.
+	if errors.Is(err, ErrCompacted) && (l.request.Revision <= 0 || l.gateway.precedesErasure(l.request.Revision)) && !l.hasSentChunk && l.expiryCount < maxExpiries {
 		l.expiryCount++
 		err = errRestart
 	}

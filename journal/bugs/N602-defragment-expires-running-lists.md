@@ -1,6 +1,6 @@
 # N602: Defragment expires the running lists at the compaction revision
 
-State: open. Found by a model tester, at 82a81c1c. It is a remainder of E44, and a needless expiry, not a wrong answer.
+State: fixed, except for a response that is being sent ([N701](N701-defragment-and-the-write-at-the-compaction-revision.md)). Found by a model tester, at 82a81c1c. It is a remainder of E44, and a needless expiry, not a wrong answer.
 
 ## How it showed
 
@@ -18,4 +18,7 @@ A checked record under faults had shown it once before.
 By reading: `resolveErasedSnapshot` (`internal/gateway/erasure_revision.go`) raises the snapshot from R to R+1 only when a list starts, and only if the
 gateway's view already has `ErasureRevision`. A list that has started at R then meets the compaction of R+1 in `checkCompaction`, in `awaitHeader` or on a replica.
 
-A possible fix: restart a pinned list that has sent no chunk, if it has expired at exactly `ErasureRevision - 1`.
+## Fix
+
+A list that has sent no chunk starts again if it has expired at exactly `ErasureRevision - 1`. It costs nothing else.
+The test is `TestDefragmentExpiresNoRunningListAtTheCompactionRevision` (gateway).
