@@ -24,6 +24,6 @@ A new resourceVersion is harmless to Kubernetes, because a promotion expires eve
 ## Gaps and recoveries
 
 With a revert, a later base is one more batch: its differences to the stored state. No state inside that batch is complete, so the catalog refuses every other change meanwhile.
-Only the command that began it can finish it. A second one would need the same target, which may be pruned by then, so it loads everything instead.
+Any command may finish it, with the same target. One that fails at that, for example because the target is pruned, loads everything instead.
 
 A recovered catalog gets such a batch with a limit that no command can reach.

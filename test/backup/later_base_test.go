@@ -22,12 +22,21 @@ func TestStandbyStaysPromotableWhileItLoadsALaterBase(t *testing.T) {
 	}
 	follower := standby.startProxiedCommand(t, nil, "restore", log.location, "--follow")
 	standby.waitForStandby(t, log.publishSegment())
+	atStore := &interruption{isAfterCall: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.Store }}
+	follower.planInterruption(atStore)
 	changeKeys("1")
-	standby.waitForStandby(t, log.startChain())
+	log.startChain()
+	follower.waitForInterruption(t)
+	_, before := standby.openStandby(t)
+	log.putValue("later", "")
+	follower = standby.startProxiedCommand(t, nil, "restore", log.location, "--follow")
+	standby.waitForStandby(t, log.publishSegment())
+	_, after := standby.openStandby(t)
+	require.Equal(t, before.IngestID, after.IngestID, "the second follower has deleted the data")
 
 	// The follower is lost with the location, after it has stored the differences to the second base.
 	expected := maps.Clone(log.state)
-	follower.planInterruption(&interruption{isAfterCall: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.Store }})
+	follower.planInterruption(atStore)
 	changeKeys("2")
 	log.startChain()
 	follower.waitForInterruption(t)

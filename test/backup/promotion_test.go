@@ -206,5 +206,6 @@ func TestResumedFollowerKeepsAStandbyThatAnotherHasAdvanced(t *testing.T) {
 	paused.resume()
 	standby.waitForStandby(t, log.publishSegment())
 	_, after := standby.openStandby(t)
-	require.Equal(t, before.IngestID, after.IngestID, paused.ReadLog(t))
+	require.Equal(t, before.IngestID, after.IngestID)
+	require.NotContains(t, paused.ReadLog(t), "loading a later base")
 }

@@ -25,7 +25,7 @@ var errReplaced = errors.New("the cluster is no longer this standby: another com
 
 // follower is the state of Follow that outlasts a connection.
 type follower struct {
-	Options
+	loader
 	// ingestID is zero until the command has followed.
 	ingestID uint64
 	// retryDelay doubles with each failure, until a segment is stored.
@@ -35,7 +35,7 @@ type follower struct {
 // Follow loads the empty cluster, or continues a standby. It returns nil once a promotion has begun or ctx has ended.
 // After it has started to follow, it fails only at the replacement of the standby, an oversized object or expired credentials.
 func Follow(ctx context.Context, options Options) error {
-	for f := (&follower{Options: options}); ; {
+	for f := (&follower{loader: loader{Options: options}}); ; {
 		err := f.runSession(ctx)
 		switch {
 		case errors.Is(err, errPromoting):
@@ -93,7 +93,7 @@ func (f *follower) runSession(ctx context.Context) error {
 
 func (f *follower) loadAndRecordIngest(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) error {
 	ingestID, err := f.loadCluster(ctx, c, archiveID)
-	if err == nil || (ingestID != 0 && f.ingestID != 0) {
+	if err == nil || errors.Is(err, errSkipFailed) || (ingestID != 0 && f.ingestID != 0) {
 		f.ingestID = ingestID
 	}
 	return err

@@ -41,9 +41,16 @@ func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool,
 	return err == nil && r.record.Stored.Sequence == r.position.Sequence, err
 }
 
-// loadCluster brings the cluster to the end of the archive without its earlier segments. The archive must have archiveID unless
-// that is zero. It keeps the standby's state wherever a skip is possible. It returns the ID of an ingest that it has begun also with an error.
-func (o Options) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) (ingestID uint64, err error) {
+// loader is the state of one command's loads.
+type loader struct {
+	Options
+	// failedSkipSequence is the Limit of the skip that this command could not complete, or zero.
+	failedSkipSequence uint64
+}
+
+// loadCluster brings the cluster to a later state of the archive without its earlier segments. The archive must have archiveID unless
+// that is zero. It keeps the standby's state wherever a skip is possible. It returns the ID of the ingest that it has changed also with an error.
+func (l *loader) loadCluster(ctx context.Context, c *clusterclient.Cluster, archiveID uint64) (ingestID uint64, err error) {
 	if knownID := c.State.IngestID; archiveID != 0 {
 		if err := c.Refresh(ctx); err != nil {
 			return 0, err
@@ -51,42 +58,76 @@ func (o Options) loadCluster(ctx context.Context, c *clusterclient.Cluster, arch
 			return 0, errReplaced
 		}
 	}
-	if err := restore.CheckEmpty(ctx, c); err != nil {
+	if record := c.State.GetStandby(); record != nil && l.canSkip(c, record) {
+		r := newReplayer(l.Options, c, *record)
+		if err = r.skipSegments(ctx); err != nil && r.record.IsSkipping {
+			l.failedSkipSequence, err = r.record.Limit.Sequence, fmt.Errorf("%w: %w", errSkipFailed, err)
+		}
+		return record.IngestID, err
+	} else if err := restore.CheckEmpty(ctx, c); err != nil {
 		return 0, err
 	}
-	file, end, err := archive.Assembler{Archive: *o.Archive, Reporter: o.Reporter}.AssembleFile(ctx)
+	file, end, err := l.assembleFile(ctx, archive.Target{}, archiveID)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	if archiveID != 0 && end.ArchiveID != archiveID {
-		return 0, fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, end.ArchiveID)
+	if archiveID != 0 {
+		l.Reporter.ReportMessage("warning: replacing the standby's data; until that has finished, a promotion needs the LOCATION")
 	}
-	record := c.State.GetStandby()
-	if record != nil && !record.IsPromoting && record.Stored.Sequence == record.Limit.Sequence && record.Stored.Sequence < end.Sequence && c.State.GetFormatVersion() >= codec.Version7 {
-		return record.IngestID, newReplayer(o, c, *record).skipToFile(ctx, file, end.Point)
-	} else if record != nil {
-		o.Reporter.ReportMessage("warning: replacing the standby's data; until that has finished, a promotion needs the LOCATION")
-	}
-	loaded, err := restore.LoadFile(ctx, c, file, o.MinRevision, o.Reporter)
+	loaded, err := restore.LoadFile(ctx, c, file, l.MinRevision, l.Reporter)
 	if err == nil {
 		position := end.ArchivePosition
 		_, err = loaded.AdvanceStandby(ctx, cluster.Standby{IngestID: loaded.ID, ArchiveID: end.ArchiveID, Stored: position, Limit: position})
 	}
 	if err == nil {
-		o.Reporter.ReportMessage("loaded and verified %d objects at %v", loaded.ObjectCount, end.Point)
+		l.Reporter.ReportMessage("loaded and verified %d objects at %v", loaded.ObjectCount, end)
 	}
 	return loaded.ID, err
 }
 
-// skipToFile stores the differences between the state at Stored and file, which has the state at end, as one batch that a promotion can revert.
-func (r *replayer) skipToFile(ctx context.Context, file *backup.File, end archive.Point) error {
+// canSkip reports whether the command may begin or continue a skip.
+func (l *loader) canSkip(c *clusterclient.Cluster, record *cluster.Standby) bool {
+	if record.IsPromoting || c.State.GetFormatVersion() < codec.Version7 {
+		return false
+	}
+	return record.Stored.Sequence == record.Limit.Sequence || (record.IsSkipping && record.Limit.Sequence != l.failedSkipSequence)
+}
+
+func (o Options) assembleFile(ctx context.Context, target archive.Target, archiveID uint64) (*backup.File, archive.Point, error) {
+	file, end, err := archive.Assembler{Archive: *o.Archive, Target: target, Reporter: o.Reporter}.AssembleFile(ctx)
+	if err == nil && archiveID != 0 && end.ArchiveID != archiveID {
+		file.Close()
+		err = fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, end.ArchiveID)
+	}
+	return file, end.Point, err
+}
+
+// skipSegments stores the differences between the state at Stored and a later one, as one batch that a promotion can revert.
+// That state is the one at Limit if a skip has begun, and else the end of the archive.
+func (r *replayer) skipSegments(ctx context.Context) error {
+	var target archive.Target
+	if r.record.IsSkipping {
+		// The Limit of a recovered catalog is in no segment.
+		if _, err := r.Archive.ReadSegment(ctx, r.record.Limit.Sequence); err != nil {
+			return err
+		}
+		target.Revision = r.record.Limit.Revision
+	}
+	file, end, err := r.assembleFile(ctx, target, r.record.ArchiveID)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if r.record.IsSkipping && end.Revision == r.record.Limit.Revision {
+		end.Sequence = r.record.Limit.Sequence // Segments without changes may have one revision.
+	}
 	if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
 	} else if err := r.advanceRecord(ctx, cluster.Standby{Limit: end.ArchivePosition, IsSkipping: true}); err != nil {
 		return fmt.Errorf("%w: %w", errSkipFailed, err)
-	} else if !r.record.IsSkipping || r.record.Limit.Sequence != end.Sequence {
-		return fmt.Errorf("%w: %w", errSkipFailed, errPromoting)
+	} else if !r.record.IsSkipping || r.record.RevertRevision != 0 {
+		return fmt.Errorf("%w: the standby is at revision %d", errSkipFailed, r.record.Stored.Revision)
 	}
 	var expected paging.SetDigest
 	changeCount, err := r.storeDifferences(ctx, paging.ObservePages(file.ReadPages(paging.StoredValues), expected.AddVersions), end)
@@ -94,11 +135,11 @@ func (r *replayer) skipToFile(ctx context.Context, file *backup.File, end archiv
 		err = r.ingest.VerifyVersions(ctx, end.Revision, &expected)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", errSkipFailed, err)
+		return err
 	}
-	r.position = end
+	r.position.ArchivePosition = r.record.Limit
 	if err = r.advanceRecord(ctx, cluster.Standby{IsSkipping: true}); err == nil {
-		r.Reporter.ReportMessage("stored and verified %d differences to %v", changeCount, end)
+		r.Reporter.ReportMessage("stored and verified %d differences to %v", changeCount, r.position)
 	}
 	return err
 }

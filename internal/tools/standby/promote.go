@@ -34,25 +34,26 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 		return archive.Point{}, err
 	}
 	defer c.Close()
+	l := &loader{Options: options}
 	c.IsPromotion = true
-	// A follower may win a skip and then a load, which the next load takes over for good.
-	const maxLoadCount = 3
+	// A follower may begin a skip first, that skip may fail, and the follower may begin the following load first.
+	const maxLoadCount = 4
 	for loadCount := 0; ; loadCount++ {
 		position, err := promoteCluster(ctx, options, c)
 		if _, needsLoad := errors.AsType[loadRequiredError](err); !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
 			return archive.Point{ArchivePosition: position}, err
 		}
-		options.Reporter.ReportMessage("warning: %v; loading the whole backup", err)
-		if err := options.loadForPromotion(ctx, c); err != nil {
+		options.Reporter.ReportMessage("warning: %v; loading the backup from a base", err)
+		if err := l.loadForPromotion(ctx, c); err != nil {
 			return archive.Point{}, err
 		}
 	}
 }
 
 // loadForPromotion refreshes c. It returns nil also after a failure that another load can overcome.
-func (o Options) loadForPromotion(ctx context.Context, c *clusterclient.Cluster) error {
+func (l *loader) loadForPromotion(ctx context.Context, c *clusterclient.Cluster) error {
 	previousID := c.State.IngestID
-	ingestID, err := o.loadCluster(ctx, c, c.State.Standby.ArchiveID)
+	ingestID, err := l.loadCluster(ctx, c, c.State.Standby.ArchiveID)
 	if refreshErr := c.Refresh(ctx); refreshErr != nil || err == nil {
 		return cmp.Or(err, refreshErr)
 	}
@@ -60,7 +61,7 @@ func (o Options) loadForPromotion(ctx context.Context, c *clusterclient.Cluster)
 	if errors.Is(err, errUnverified) || (!isReplacedByFollower && !errors.Is(err, errSkipFailed)) {
 		return err
 	}
-	o.Reporter.ReportMessage("warning: %v", err)
+	l.Reporter.ReportMessage("warning: %v", err)
 	return nil
 }
 

@@ -5,8 +5,8 @@
 //	loading    the ingest has no record yet. A command that starts now loads the cluster again, but a follower
 //	           leaves the load of a promotion alone.
 //	following  any command may continue from the record's Stored position. It raises Limit, stores, and raises Stored.
-//	skipping   the log does not continue Stored. The one command that has raised Limit stores the differences to a later
-//	           state, and raises Stored. If it fails, the next one loads the cluster again.
+//	skipping   the log does not continue Stored. A command stores the differences to the state at Limit, and raises Stored.
+//	           If it fails at that, it loads the cluster again.
 //	promoting  Limit is final. A command stores the remainder, and finishes the ingest.
 //	reverting  no command could store the remainder, so Stored is final too. A command undoes the changes above it, and
 //	           finishes the ingest.
