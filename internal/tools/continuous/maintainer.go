@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
@@ -22,6 +21,8 @@ const (
 	changeRatio, minChangeBytes = 2, 1 << 30
 	// maxBaseRetryDelay limits the delay that doubles with each failure in a row.
 	maxBaseRetryDelay = time.Minute
+	// maxStopFailureCount is the number of failed bases or checks at which a stop fails.
+	maxStopFailureCount = 3
 	// minStallTimeout is the time without a segment after which the maintainer prunes. It doubles with each repetition.
 	minStallTimeout = 3 * time.Second
 )
@@ -37,7 +38,7 @@ type maintainer struct {
 
 // run returns nil once the changes through the stop revision are restorable.
 func (m *maintainer) run(ctx context.Context) error {
-	for delay, stallTimeout := retryDelay, minStallTimeout; ; {
+	for delay, stallTimeout, stopFailureCount := retryDelay, minStallTimeout, 0; ; {
 		select {
 		case <-m.progress.published:
 			stallTimeout = minStallTimeout
@@ -54,10 +55,20 @@ func (m *maintainer) run(ctx context.Context) error {
 			return nil
 		case err == nil || errors.Is(err, admin.ErrRevisionRefused):
 			delay = retryDelay
+		case stopRevision > 0 && stopFailureCount+1 == maxStopFailureCount:
+			return err
 		case ctx.Err() == nil:
+			if stopRevision > 0 {
+				delay, stopFailureCount = retryDelay, stopFailureCount+1
+			}
 			m.ReportMessage("warning: %v; retrying in %v", err, delay)
 			m.pruneArchive(ctx)
-			_ = backoff.Sleep(ctx, delay) // The loop checks ctx.
+			// The next segment paces the attempts of a stop.
+			select {
+			case <-time.After(delay):
+			case <-m.stopContext.Done():
+			case <-ctx.Done():
+			}
 			delay = min(2*delay, maxBaseRetryDelay)
 		}
 	}

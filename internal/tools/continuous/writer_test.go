@@ -223,3 +223,12 @@ func TestTTLDoesNotGrowWithTheStoppedClockOfAShard(t *testing.T) {
 		require.LessOrEqual(t, object.Deadline, leaseSeconds*time.Second)
 	}
 }
+
+func TestStopFailsIfItsBaseKeepsFailing(t *testing.T) {
+	t.Parallel()
+	archived, _ := createArchive(t)
+	writer := startFakeCluster(t).startWriter(archive.Archive{Store: hookedStore{archived.Store, func(func() error) error { return os.ErrPermission }}})
+	writer.waitForMessage("retrying", 1)
+	writer.signalStop()
+	require.ErrorIs(t, writer.waitForExit(), os.ErrPermission)
+}
