@@ -12,7 +12,6 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/features"
 	"k8s.io/apiserver/pkg/registry/generic"
-	"k8s.io/apiserver/pkg/server/egressselector"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/storage/etcd3"
 	"k8s.io/apiserver/pkg/storage/storagebackend"
@@ -21,6 +20,7 @@ import (
 	"k8s.io/apiserver/pkg/util/feature"
 	"k8s.io/client-go/tools/cache"
 
+	"github.com/rovana-cloud/kshard/apiserver/internal/failover"
 	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
 )
 
@@ -32,8 +32,8 @@ const (
 // Factory creates the stores of an API server. The watches of all types share three connections to each gateway, which
 // stay open until the process exits. It is safe for concurrent use.
 type Factory struct {
-	egressLookup egressselector.Lookup
-	draining     chan struct{}
+	lookups  failover.Lookups
+	draining chan struct{}
 
 	mutex            sync.Mutex
 	clientsByServers map[string]*storeclient.Clients
@@ -41,9 +41,9 @@ type Factory struct {
 	coreStores sync.Map
 }
 
-// NewFactory returns a factory whose stores open their connections through egressLookup, which may be nil.
-func NewFactory(egressLookup egressselector.Lookup) *Factory {
-	return &Factory{egressLookup: egressLookup, draining: make(chan struct{}), clientsByServers: map[string]*storeclient.Clients{}}
+// NewFactory returns a factory whose stores open their connections through lookups.
+func NewFactory(lookups failover.Lookups) *Factory {
+	return &Factory{lookups: lookups, draining: make(chan struct{}), clientsByServers: map[string]*storeclient.Clients{}}
 }
 
 // StartDrain is a pre-shutdown hook. It gives the watches drainDelay to send a bookmark.
@@ -74,7 +74,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	newObject, newList func() runtime.Object, getAttributes storage.AttrFunc, _ storage.IndexerFuncs, _ *cache.Indexers,
 ) (storage.Interface, factory.DestroyFunc, error) {
 	config := *sharedConfig
-	config.Transport.EgressLookup = f.egressLookup
+	config.Transport.EgressLookup = f.lookups.General
 	clients, err := f.getClients(config.Transport)
 	if err != nil {
 		return nil, nil, err
@@ -149,6 +149,7 @@ func (f *Factory) getClients(transport storagebackend.TransportConfig) (*storecl
 	defer f.mutex.Unlock()
 	servers := strings.Join(transport.ServerList, ",")
 	if f.clientsByServers[servers] == nil {
+		transport.EgressLookup = f.lookups.ReadOnly
 		clients, err := storeclient.ConnectClients(transport)
 		if err != nil {
 			return nil, err

@@ -26,6 +26,7 @@ import (
 	"k8s.io/utils/ptr"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/clientstream"
+	"github.com/rovana-cloud/kshard/apiserver/internal/failover"
 	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
 	"github.com/rovana-cloud/kshard/apiserver/internal/selector"
 	"github.com/rovana-cloud/kshard/apiserver/internal/sharedwatch"
@@ -75,11 +76,22 @@ func NewStore(ctx context.Context, upstream storage.Interface, config Config) *S
 	if config.ObjectType.Resource == corev1.Resource("pods") {
 		interval = podProgressInterval
 	}
+	s := &Store{Interface: upstream, Config: config, reader: storeclient.NewReader(config.Clients, interval)}
 	source := struct {
-		storage.Interface
+		*Store
 		*storeclient.Reader
-	}{upstream, storeclient.NewReader(config.Clients, interval)}
-	return &Store{Interface: upstream, Config: config, reader: source.Reader, hub: sharedwatch.NewHub(ctx, source, config.ObjectType, processBudget, config.Draining)}
+	}{s, s.reader}
+	s.hub = sharedwatch.NewHub(ctx, source, config.ObjectType, processBudget, config.Draining)
+	return s
+}
+
+// GetCurrentResourceVersion implements storage.Interface.
+func (s *Store) GetCurrentResourceVersion(ctx context.Context) (revision uint64, err error) {
+	err = failover.RepeatRead(ctx, func(ctx context.Context) error {
+		revision, err = s.Interface.GetCurrentResourceVersion(ctx)
+		return err
+	})
+	return revision, err
 }
 
 // Watch implements storage.Interface.
@@ -149,14 +161,23 @@ func (s *Store) GetList(ctx context.Context, key string, options storage.ListOpt
 		ctx = storeclient.WithHint(ctx, selector.NewHint(s.Config.ObjectType, options.Predicate))
 	}
 	for attempt := 1; ; attempt++ {
-		err := s.readList(ctx, key, options, list)
+		err := failover.RepeatRead(ctx, func(ctx context.Context) error {
+			if meta.LenList(list) > 0 {
+				if err := meta.SetList(list, nil); err != nil {
+					return err
+				}
+			}
+			return s.readList(ctx, key, options, list)
+		})
 		if !isConnectionError(err) || attempt == maxListAttempts {
 			return err
 		}
-		if err := meta.SetList(list, nil); err != nil {
-			return err
-		}
 	}
+}
+
+// Get implements storage.Interface.
+func (s *Store) Get(ctx context.Context, key string, options storage.GetOptions, object runtime.Object) error {
+	return failover.RepeatRead(ctx, func(ctx context.Context) error { return s.Interface.Get(ctx, key, options, object) })
 }
 
 func (s *Store) readList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {

@@ -92,11 +92,11 @@ func newConfig(ctx context.Context, serverOptions options.CompletedOptions, egre
 	return config, nil
 }
 
-// startFailover returns the lookup of a monitored dialer that follows --egress-selector-config-file.
-func startFailover(ctx context.Context, serverOptions options.CompletedOptions) (egressselector.Lookup, error) {
+// startFailover returns the lookups of a monitored dialer that follows --egress-selector-config-file.
+func startFailover(ctx context.Context, serverOptions options.CompletedOptions) (failover.Lookups, error) {
 	var egressConfig server.Config
 	if err := serverOptions.EgressSelector.ApplyTo(&egressConfig); err != nil {
-		return nil, err
+		return failover.Lookups{}, err
 	}
 	transport := serverOptions.Etcd.StorageConfig.Transport
 	if egressConfig.EgressSelector != nil {

@@ -17,13 +17,13 @@ func runServer(ctx context.Context, serverOptions options.CompletedOptions) erro
 	klog.InfoS("Starting kshard-apiserver", "kubernetesVersion", version.Get().GitVersion)
 	// Requests need the store until they have drained.
 	storeContext := context.WithoutCancel(ctx)
-	egressLookup, err := startFailover(storeContext, serverOptions)
+	lookups, err := startFailover(storeContext, serverOptions)
 	if err != nil {
 		return err
 	}
-	stores := shim.NewFactory(egressLookup)
+	stores := shim.NewFactory(lookups)
 	storeListers := listers.New(stores.FindStore)
-	config, err := newConfig(storeContext, serverOptions, egressLookup, stores, storeListers)
+	config, err := newConfig(storeContext, serverOptions, lookups.General, stores, storeListers)
 	if err != nil {
 		return err
 	}

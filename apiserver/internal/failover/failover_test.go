@@ -32,11 +32,11 @@ func (c *repeatingConnection) Close() error {
 
 func TestOnlyAGatewayThatIsSilentBesideAnotherIsDisconnected(t *testing.T) {
 	m := &monitor{
-		gateways:    map[string]*gateway{"a": {address: "a"}, "b": {address: "b"}},
+		gateways:    map[string]*gateway{"a": newGateway("a"), "b": newGateway("b")},
 		dialNetwork: func(context.Context, string, string) (net.Conn, error) { return &repeatingConnection{}, nil },
 	}
 	dialAddress := func(address string) net.Conn {
-		opened, err := m.dialGateway(t.Context(), "tcp", address)
+		opened, err := m.dialGateway(t.Context(), "tcp", address, true)
 		require.NoError(t, err)
 		return opened
 	}
@@ -53,6 +53,8 @@ func TestOnlyAGatewayThatIsSilentBesideAnotherIsDisconnected(t *testing.T) {
 		}
 	}
 	first, second, idle, unmonitored := dialAddress("a"), dialAddress("b"), dialAddress("b"), dialAddress("c")
+	writing, err := m.dialGateway(t.Context(), "tcp", "b", false)
+	require.NoError(t, err)
 	runRounds(2 * maxSilentRounds)
 	for range 2 {
 		runRounds(maxSilentRounds-1, first)
@@ -61,39 +63,25 @@ func TestOnlyAGatewayThatIsSilentBesideAnotherIsDisconnected(t *testing.T) {
 	runRounds(1, idle)
 
 	runRounds(maxSilentRounds, first)
-	require.ErrorContains(t, readByte(second), "gateway b did not respond")
-	require.ErrorContains(t, readByte(idle), "the outcome of a write is unknown")
+	require.Error(t, readByte(second))
+	require.Error(t, readByte(idle))
 	require.NoError(t, readByte(unmonitored))
 
 	// A handshake that waits for the gateway stays open, and a second silence is detected too.
 	second = dialAddress("b")
-	runRounds(maxPauseRounds, first)
+	runRounds(2*maxSilentRounds, first)
 	runRounds(1, second)
 	runRounds(maxSilentRounds, first)
 	require.Error(t, readByte(second))
-
-	// After that short pause, further ones close nothing. A long one does.
-	second = dialAddress("b")
-	for range 3 {
-		runRounds(1, second)
-		runRounds(maxPauseRounds-1, first)
-	}
-	runRounds(1, second)
-	runRounds(maxPauseRounds, first)
-	require.Error(t, readByte(second))
-
-	second = dialAddress("b")
-	runRounds(pauseMemoryRounds, first, second)
-	runRounds(maxSilentRounds, first)
-	require.Error(t, readByte(second))
+	require.NoError(t, readByte(writing))
 }
 
 func TestDialOutlastsAnOutageOfItsGateway(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	lookup, err := Start(t.Context(), storagebackend.TransportConfig{ServerList: []string{"http://" + listener.Addr().String()}})
+	lookups, err := Start(t.Context(), storagebackend.TransportConfig{ServerList: []string{"http://" + listener.Addr().String()}})
 	require.NoError(t, err)
-	dial, err := lookup(egressselector.Etcd.AsNetworkContext())
+	dial, err := lookups.General(egressselector.Etcd.AsNetworkContext())
 	require.NoError(t, err)
 	startDial := func(ctx context.Context) <-chan error {
 		result := make(chan error, 1)

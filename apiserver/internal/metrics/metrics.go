@@ -18,7 +18,7 @@ var (
 	StalledWatches = registerCounter("stalled_watches_total", "Watches that were aborted because their clients did not read.", "resource")
 	MemoryWaiters  = registerGauge("memory_waiters", "Watches that wait for memory to send initial or earlier events.")
 	GraphNodes     = registerGauge("authorizer_nodes", "Nodes whose pods the Node authorizer holds.")
-	Failovers      = registerCounter("failovers_total", "Times that the connections to an unresponsive gateway were closed.", "gateway")
+	Failovers      = registerCounter("failovers_total", "Times that the reads and watches of an unresponsive gateway were moved.", "gateway")
 )
 
 func registerGauge(name, help string, labels ...string) *metrics.GaugeVec {
