@@ -29,12 +29,14 @@ type Contact struct {
 	Report Report
 	// IsCeilingLate reports that the catalog itself can be the cause of Report.LacksSequencer.
 	IsCeilingLate bool
+	Clients       ClientReturn
 }
 
 type heartbeat struct {
 	arrivalTime    time.Duration
 	report         Report
 	catalogVersion uint64
+	clients        clientTracker
 }
 
 // pendingCall is the newest copy of a request that awaits its reply.
@@ -245,7 +247,12 @@ func (l *leader) answerProposal(applied *catalogstate.AppliedEntry) {
 
 func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequest) {
 	if l := c.findLeader(caller, request.position); l != nil {
-		l.heartbeats[caller.Node] = heartbeat{arrivalTime: l.getRunTime(), report: request.Report, catalogVersion: request.Version}
+		last, hasReport := l.heartbeats[caller.Node]
+		if !hasReport {
+			last.clients = newClientTracker(l.startTime)
+		}
+		last.clients.recordReport(&request.Report, l.getRunTime())
+		l.heartbeats[caller.Node] = heartbeat{arrivalTime: l.getRunTime(), report: request.Report, catalogVersion: request.Version, clients: last.clients}
 		l.saveProcess(caller.Node, request.Report.Process)
 		reply := &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: l.machine.publisher.getPosition()}
 		if reply.LacksState = l.machine.publisher.lacksState(request); reply.LacksState {
@@ -275,7 +282,7 @@ func (c *Client) GetContact(node domain.NodeID) Contact {
 	}
 	return Contact{
 		Silence: c.leader.getRunTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report,
-		IsCeilingLate: c.leader.raiseTimer.isLate(c.loop.GetTime()),
+		IsCeilingLate: c.leader.raiseTimer.isLate(c.loop.GetTime()), Clients: last.clients.getReturn(c.leader.getRunTime()),
 	}
 }
 

@@ -140,6 +140,8 @@ type Report struct {
 	LacksLSNs bool
 	// RemovedShardDirectories names kept replicas of removed shards. It is empty before format version 5.
 	RemovedShardDirectories []string
+	// ClientConnectionCount is that of a gateway, or NoClientService. It is zero before format version 7.
+	ClientConnectionCount int64
 }
 
 // Code implements codec.Coder.
@@ -165,6 +167,9 @@ func (m *Report) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.UsableBytes)
 		c.CodeBool(&m.LacksLSNs)
 		codec.CodeList(c, &m.RemovedShardDirectories, func(name *string, c *codec.Codec) { c.CodeString(name) })
+	}
+	if c.HasVersion(codec.Version7) {
+		codec.CodeInt(c, &m.ClientConnectionCount)
 	}
 }
 

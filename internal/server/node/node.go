@@ -52,6 +52,8 @@ type Options struct {
 	Command   []string
 	// GetCPUPercent, if set, returns catalog.Report.CPUPercent.
 	GetCPUPercent func() int64
+	// CountClientConnections, if set, returns catalog.Report.ClientConnectionCount. It runs on the loop.
+	CountClientConnections func() int64
 
 	// BlockCacheBytes and ValueCacheBytes are shared by the node's replicas.
 	BlockCacheBytes, ValueCacheBytes int64
@@ -206,6 +208,9 @@ func (n *Node) createReport() catalog.Report {
 	}
 	if n.options.GetCPUPercent != nil {
 		report.CPUPercent = n.options.GetCPUPercent()
+	}
+	if n.options.CountClientConnections != nil && n.Gateway != nil {
+		report.ClientConnectionCount = n.options.CountClientConnections()
 	}
 	return report
 }

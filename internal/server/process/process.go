@@ -26,6 +26,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/net/transport"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
@@ -203,6 +204,13 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	return nil
 }
 
+func (p *process) countClientConnections() int64 {
+	if p.frontend == nil || p.stopContext.Err() != nil {
+		return catalog.NoClientService
+	}
+	return int64(p.frontend.GetStatistics().ConnectionCount)
+}
+
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
 	file, fileCache := p.options.File, engine.NewFileCache(p.descriptors.tableFiles)
 	writeBuffers := engine.NewPool(budget.writeBuffers)
@@ -229,7 +237,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	contention := contentionMeter{root: os.DirFS("/")}
 	options.Shard.IsCPUContended = func() bool { return contention.checkContention(time.Now(), measure.ReadCPUTime) }
 	options.Shard.IsCPUContended() // This starts the first window.
-	options.GetCPUPercent = p.cpu.getPercent
+	options.GetCPUPercent, options.CountClientConnections = p.cpu.getPercent, p.countClientConnections
 	options.Shard.ScanConcurrency, options.Shard.ReadAheadBytes = min(max(runtime.GOMAXPROCS(0)/2, 1), 8), min(budget.limit/32, 256<<20)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists

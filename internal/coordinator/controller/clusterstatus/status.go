@@ -69,6 +69,9 @@ func (r *Reporter) GetStatus(task *eventloop.Task, request admin.StatusRequest) 
 	if status.CheckSafeToStop() == nil {
 		status.Problems = append(status.Problems, r.probeWitnessProblems(task)...)
 	}
+	if request.AwaitsHeartbeats {
+		status.Problems = append(status.Problems, listClientProblems(r.View.GetState().Nodes, r.Catalog.GetContact)...)
+	}
 	addVersions(&status, r.View.GetState().GetFormatVersion(), versions)
 	return status, nil
 }
