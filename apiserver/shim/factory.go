@@ -29,7 +29,7 @@ const (
 	bytesPerSeat = 100_000
 )
 
-// Factory creates the stores of an API server. The watches of all types share three connections to each gateway, which
+// Factory creates the stores of an API server. The watches of all types share four connections to each gateway, which
 // stay open until the process exits. It is safe for concurrent use.
 type Factory struct {
 	lookups  failover.Lookups

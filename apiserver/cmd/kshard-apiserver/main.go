@@ -4,7 +4,6 @@ package main
 import (
 	"errors"
 	"os"
-	"runtime"
 	"slices"
 	_ "time/tzdata" // CronJobs are validated against the time zone database.
 
@@ -26,19 +25,11 @@ import (
 	"k8s.io/kubernetes/cmd/kube-apiserver/app/options"
 )
 
-// ballast halves the number of collections of an idle heap, which has about this size. It is never written, so it takes
-// no physical memory. GOGC=200 would do the same, but let a loaded heap grow to three times its size.
-var ballast []byte
-
-const ballastBytes = 96 << 20
-
 func main() {
 	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, ballastBytes)
+		go tuneCollector()
 	}
-	exitCode := cli.Run(newCommand())
-	runtime.KeepAlive(ballast)
-	os.Exit(exitCode)
+	os.Exit(cli.Run(newCommand()))
 }
 
 // newCommand returns a command with the flags of kube-apiserver. Upstream's command does not expose its options.

@@ -202,9 +202,10 @@ func (w *watcher) waitForClient(results chan<- watch.Event, event watch.Event, f
 	}
 }
 
-// shouldAbort first reserves the memory of shared changes, which the history may drop while the client is slow.
+// shouldAbort first reserves the memory of shared changes that the history no longer accounts for.
 func (w *watcher) shouldAbort(blockedTime time.Duration) bool {
-	isReserved := w.reservation.IsHeld() || w.groupBytes == 0 || w.reservation.TryAcquire(slowClientFlow, w.groupBytes)
+	isReserved := w.reservation.IsHeld() || w.groupBytes == 0 || w.feed.hasHistory(w.revision) ||
+		w.reservation.TryAcquire(slowClientFlow, w.groupBytes)
 	waiterCount := w.hub.budget.GetWaiterCount()
 	if !isReserved || waiterCount >= overloadWaiterCount {
 		return blockedTime >= overloadStallTimeout

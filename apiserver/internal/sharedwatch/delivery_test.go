@@ -172,7 +172,7 @@ func TestStalledFollowersAreEndedOnlyBeyondTheBudget(t *testing.T) {
 			hub, source := newTestHub(t, nil)
 			stalled := startClients(t, hub, newRequest(t, "", 1), 100, stalledWriteTime)
 			reader := startClients(t, hub, newRequest(t, "", 1), 1, 0)[0]
-			for range 50 {
+			for range 80 {
 				source.writePod(t, "x", "a", objectBytes)
 				time.Sleep(100 * time.Millisecond)
 				f := hub.feeds[newRequest(t, "", 1).Keys]
@@ -180,7 +180,7 @@ func TestStalledFollowersAreEndedOnlyBeyondTheBudget(t *testing.T) {
 				require.LessOrEqual(t, f.history.memoryBytes, testBudgetBytes)
 				f.mutex.Unlock()
 			}
-			require.EqualValues(t, 50, reader.eventCount.Load())
+			require.EqualValues(t, 80, reader.eventCount.Load())
 			require.Equal(t, map[bool]int{true: 99}[shouldEnd], countClients(stalled, (*fakeClient).isFinished))
 		})
 	}

@@ -77,12 +77,12 @@ func (b Batch) GetByteCount() (byteCount int) {
 	return byteCount
 }
 
-// Clients are the connections to one store. A gateway limits the calls of a connection, so the one kind of call whose
-// number follows that of the client watches has a connection of its own.
+// Clients are the connections to one store. They differ in their windows. A gateway also limits the calls of each
+// connection, so replays, whose number follows that of the client watches, cannot displace other calls.
 type Clients struct {
-	// Bulk carries lists, pages, and the replays that hold a reservation of memory.
-	Bulk           *clientv3.Client
-	replays, feeds *clientv3.Client
+	// Bulk carries lists, and the pages and replays that hold a reservation of memory.
+	Bulk                       *clientv3.Client
+	smallPages, replays, feeds *clientv3.Client
 	// features knows whether the store answers a progress request only after all earlier events (etcd issue 15220).
 	features etcdfeature.FeatureSupportChecker
 }
@@ -90,13 +90,14 @@ type Clients struct {
 // ConnectClients returns clients that stay open until the process exits.
 func ConnectClients(config storagebackend.TransportConfig) (*Clients, error) {
 	bulk, bulkError := Connect(config, BulkReadBytes)
+	smallPages, smallPagesError := Connect(config, SmallReadBytes)
 	replays, replaysError := Connect(config, SmallReadBytes)
 	feeds, feedsError := Connect(config, sharedWindowBytes)
-	if err := errors.Join(bulkError, replaysError, feedsError); err != nil {
+	if err := errors.Join(bulkError, smallPagesError, replaysError, feedsError); err != nil {
 		return nil, err
 	}
 	clients := WrapClient(bulk)
-	clients.replays, clients.feeds = replays, feeds
+	clients.smallPages, clients.replays, clients.feeds = smallPages, replays, feeds
 	return clients, nil
 }
 
@@ -104,7 +105,7 @@ func ConnectClients(config storagebackend.TransportConfig) (*Clients, error) {
 func WrapClient(client *clientv3.Client) *Clients {
 	features := etcdfeature.NewDefaultFeatureSupportChecker()
 	features.CheckClient(client.Ctx(), client, storage.RequestWatchProgress)
-	return &Clients{Bulk: client, replays: client, feeds: client, features: features}
+	return &Clients{Bulk: client, smallPages: client, replays: client, feeds: client, features: features}
 }
 
 func (c *Clients) supportsProgress() bool { return c.features.Supports(storage.RequestWatchProgress) }
@@ -125,7 +126,11 @@ func NewReader(clients *Clients, progressInterval time.Duration) *Reader {
 
 // ReadPage returns the first keys of the range as creations, at most keyLimit. With revision 0, they are current.
 func (r *Reader) ReadPage(ctx context.Context, keys Range, revision int64, keyLimit, maxBytes int) (Batch, error) {
-	response, err := clientv3.RetryKVClient(r.clients.Bulk).Range(ctx,
+	client := r.clients.Bulk
+	if maxBytes <= SmallReadBytes {
+		client = r.clients.smallPages
+	}
+	response, err := clientv3.RetryKVClient(client).Range(ctx,
 		&pb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Revision: revision, Limit: int64(keyLimit)},
 		grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(maxBytes))
 	if err != nil {

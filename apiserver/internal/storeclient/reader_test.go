@@ -54,7 +54,7 @@ func startStore(t *testing.T, store *fakeStore) (context.Context, *Reader) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(func() {
 		cancel()
-		_, _, _ = clients.Bulk.Close(), clients.replays.Close(), clients.feeds.Close()
+		_, _, _, _ = clients.Bulk.Close(), clients.smallPages.Close(), clients.replays.Close(), clients.feeds.Close()
 		server.Stop()
 	})
 	return ctx, NewReader(clients, testProgressInterval)
