@@ -1,6 +1,6 @@
 # N625: kshard-apiserver skips a new admission policy while a shard of its parameter type is down
 
-**Found by** a model tester of the API servers, at d7491697. **State:** open.
+**Found by** a model tester of the API servers, at d7491697. **State:** fixed.
 
 - **Promise:** AS2, and AS6: it "refuses what it cannot check".
 - **Steps** (`new-policy-skipped-during-outage.py`):
@@ -10,3 +10,6 @@
 - **Result:** with `failurePolicy: Ignore`, both are admitted. With `Fail`, both are rejected. `/readyz` passes. kube-apiserver 1.37 decides both correctly in the same outage.
 - **Cause:** `listers/parameters.go` starts the informer of a replaced type only once a policy names it, and its first list needs every shard of the type.
   Upstream's informers of Secrets, pods, nodes, service accounts and claims run from the start. From the code, the same holds without a fault for as long as that first list takes.
+- **Fix:** until that informer is synchronized, the policy reads its parameters through the loopback client. If that fails, the request gets 503 under either `failurePolicy`.
+  The read ends the admission by a panic that the wrapper of the plugins recovers, because `Ignore` would discard an error.
+- **Test:** `TestSharedServerEnforcesANewPolicyDuringAnOutage`.

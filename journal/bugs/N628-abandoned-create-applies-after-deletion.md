@@ -1,6 +1,6 @@
 # N628: a deleted RoleBinding returns when a paused gateway resumes
 
-**Found by** a model tester of the API servers, at d7491697. **State:** open.
+**Found by** a model tester of the API servers, at d7491697. **State:** fixed.
 
 - **Promise:** AS2. A pause may cost time, but no right answer. "At most once" holds for each attempt, and the manual does not say that one can apply long after its error.
 - **Steps** (`abandoned-create-applies-after-deletion.py`): stop one of kshard-apiserver's two gateways for 8 s. Each of 8 clients creates a RoleBinding, repeats that after an error,
@@ -11,3 +11,5 @@
 
 Upstream has the same flaw once its request has failed. With kube-apiserver 1.37, deleted RoleBindings returned after a gateway's pause of 70 s, and on three members of etcd
 after pauses of 8 and 70 s (`BACKEND=etcd CONTROL=1`, one run each). So the defect is that 1 s suffices.
+
+**Fix and test:** those of N627.
