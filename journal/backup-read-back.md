@@ -27,6 +27,17 @@ counts from the last segment. A stop against a dead cluster or location still fa
 
 The new header fields have the tag of format 7, but segments stay in format 6, whose readers ignore unknown fields. A standby of v0.6.0 can therefore follow a newer writer.
 
+## Cost
+
+A writer of v0.6.0 and the new one followed one node at once, to unencrypted directories on 4 shared cores. Each of three bursts had 30,000 puts of 3 KB.
+
+| | v0.6.0 | With the read-back, the fence and the rollback check |
+|---|---|---|
+| CPU-seconds of each burst | 0.46, 0.32, 0.30 | 0.54, 0.40, 0.43 |
+| Duration of the stop | 0.05 s | 0.09 s |
+
+Each program verified the other's location. The cost at the reference load and on S3 was not measured.
+
 ## Wrong guesses
 
 - After a clean stop, a restart skipped the wait for another writer. `TestFullLocationIsPruned` relied on those 2.5 s, and one rule for all restarts is simpler.

@@ -247,6 +247,7 @@ func (p *planner) initializeState(reports []Report, base domain.Revision) {
 		Settings: previous.Settings, Rules: previous.Rules, Indexes: previous.Indexes, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs), Leases: cluster.Leases{IsTracked: true, Counts: previous.Leases.Counts},
+		ContinuousBackups: previous.ContinuousBackups, LastBackupUnixTime: previous.LastBackupUnixTime,
 	}
 	for _, recovery := range s.Recoveries {
 		s.LastShardID, s.LastMoveID = max(s.LastShardID, recovery.Shard, recovery.Successor), max(s.LastMoveID, recovery.LastMoveID)
