@@ -173,6 +173,8 @@ type ingestCommand struct {
 	IsChecked bool
 	// HistoryFloor is the catalog's. A reset may delete no client's change above it.
 	HistoryFloor domain.Revision
+	// ResetsCompaction makes a reset lower the compaction revision, which the seal raises to the catalog's HistoryFloor.
+	ResetsCompaction bool
 }
 
 // Code implements codec.Coder.
@@ -182,6 +184,9 @@ func (m *ingestCommand) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version3, m.IsChecked) {
 		c.CodeBool(&m.IsChecked)
 		codec.CodeInt(c, &m.HistoryFloor)
+	}
+	if c.RequireVersion(codec.Version7, m.ResetsCompaction) {
+		c.CodeBool(&m.ResetsCompaction)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -14,6 +15,7 @@ import (
 
 func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
 	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: true, HistoryFloor: l.service.view.GetState().HistoryFloor}
+	body.ResetsCompaction = len(request.Versions) == 0 && l.loop.IsVersionActive(codec.Version7)
 	l.proposeIngestEntry(caller, request.ID, body, len(request.Versions) > 0)
 }
 
@@ -105,6 +107,9 @@ func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *appl
 	s.ReleaseCount++
 	result.hasNewDeletions = s.deletions.discardIntervals(cluster.MaxRevision)
 	result.hasNewOwnership, result.hasGarbage = true, true
+	if m.ResetsCompaction {
+		return writer.Reset()
+	}
 	return writer.Clear(keyspace.Span{})
 }
 

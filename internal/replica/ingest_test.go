@@ -121,3 +121,27 @@ func TestFenceSkipsLateVersionsAndPermitsNoDiscard(t *testing.T) {
 	a.applyCommand(&ingestCommand{ID: 2, IsChecked: true})
 	require.EqualValues(t, 5, storeVersion(2, 5), "the next ingest may store any revision")
 }
+
+func TestResetKeepsTheHistoryOfAnIngestBelowAnEarlierCompaction(t *testing.T) {
+	a := newTestApplier(t)
+	discardHistory := func(revision domain.Revision) {
+		for a.state.DiscardedRevision < revision {
+			a.applyCommand(&discardCommand{CompactRevision: revision, Limit: 100})
+		}
+	}
+	countKeys := func(revision domain.Revision) int {
+		reply, err := a.store.Scan(&wire.ScanRequest{Revision: revision, Limit: 10})
+		require.NoError(t, err)
+		return len(reply.KeyValues)
+	}
+	a.applyCommand(&ingestCommand{ID: 1, IsChecked: true})
+	discardHistory(1000)
+	a.applyCommand(&ingestCommand{ID: 2, IsChecked: true, ResetsCompaction: true})
+	creation := &ingestCommand{ID: 2, IsChecked: true, Versions: newLeasedVersion(time.Second, 0)}
+	a.applyCommand(creation)
+	a.applyCommand(&ingestCommand{ID: 2, IsChecked: true, Versions: []domain.StoredVersion{{KeyValue: domain.KeyValue{Key: testKey, ModRevision: 5}}}})
+	discardHistory(3)
+	require.Equal(t, 1, countKeys(3))
+	a.applyCommand(creation)
+	require.Zero(t, countKeys(1000), "a late batch has recreated the key")
+}

@@ -5,5 +5,5 @@
 - **How it showed:** the location and `--follow` were lost while a segment was being stored. Every `--promote` demanded the location (`standby-cannot-be-promoted-after-follower-loss.py`).
 - **Cause:** a standby could only complete a segment.
 - **Fix:** the promotion [reverts it](../standby-revert.md). In the script it returned 204 keys to their former state, and took 15.6 s.
-- **Cost:** format 7 has a field in the catalog and one in each shard. The reverted objects get new resourceVersions. A cluster whose shards were compacted above the source's revisions before it became a standby cannot revert, and says so.
+- **Cost:** format 7 has a field in the catalog and one in each shard. The reverted objects get new resourceVersions.
 - **Tests:** `TestPromotionWithoutTheLocationRevertsAPartOfASegment`, `TestInterruptedCommandsLoseNoWrite` (test/backup), `TestFenceKeepsBothStatesOfAStandby` (simulation), `TestFenceSkipsLateVersionsAndPermitsNoDiscard` (replica), `TestStandbyIsEitherCompletedOrReverted` (catalogstate).

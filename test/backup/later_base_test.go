@@ -50,16 +50,30 @@ func TestStandbyStaysPromotableWhileItLoadsALaterBase(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestPromotionLoadsALaterBaseThatHasAnEarlierVersion(t *testing.T) {
+func TestStandbyLoadsAllOfABaseThatFollowsARollback(t *testing.T) {
 	t.Parallel()
 	log, standby := startScriptedStandby(t)
-	log.putValue(secretKey, "survives the recovery")
-	state, object := log.state[secretKey], log.objects[secretKey]
-	log.putValue(secretKey, "lost in the recovery")
-	log.publishSegment()
-	log.state[secretKey], log.objects[secretKey] = state, object
-	log.putValue("later", "")
+	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
+	log.putValue(secretKey, "before the copy")
+	state, revision := log.state[secretKey], log.next.Through
+	log.putValue(secretKey, "rolled back")
+	standby.waitForStandby(t, log.publishSegment())
+	log.state[secretKey], log.next.Through = state, revision
+	log.putValue(secretKey, "another value at the same revision")
+	standby.waitForStandby(t, log.startChain())
+	require.Contains(t, follower.ReadLog(t), "replacing the standby's data")
+
+	// The second rollback changes no key, but returns to revisions whose history the standby has discarded.
+	revision = log.next.Through
+	log.next.Through += 1000
+	standby.waitForStandby(t, log.publishSegment())
+	follower.Stop(t)
+	log.next.Through = revision
 	log.startChain()
-	require.Contains(t, standby.requirePromotion(t, log.location), "has returned key")
+	follower = standby.startSubcommand(t, "restore", log.location, "--follow")
+	waitForOutput(t, follower, "ready for the promotion")
+	log.putValue("later", "")
+	log.publishSegment()
+	standby.requirePromotion(t, log.location)
 	require.Equal(t, log.state, standby.readState(t, 0))
 }

@@ -12,6 +12,22 @@ func (w *Writer) Clear(span keyspace.Span) error {
 	return w.finishCall(w.clearSpan(span))
 }
 
+// Reset is Clear for all keys, and also sets the compaction revision to zero, so that the history of a later import is complete
+// at any revision. The caller must raise it again before it serves clients. It must be the only change of its Writer.
+func (w *Writer) Reset() error {
+	if err := w.Clear(keyspace.Span{}); err != nil {
+		return err
+	}
+	current := w.updateState()
+	current.compactRevision, current.spanCompactions = 0, nil
+	if w.clearedSpan != nil {
+		return nil
+	}
+	// The blocks may still count keys whose versions are discarded.
+	w.clearedSpan = &keyspace.Span{}
+	return w.finishCall(w.clearBlocks(keyspace.Span{}))
+}
+
 func (w *Writer) clearSpan(span keyspace.Span) error {
 	if err := w.watermarks.clearWatermarks(span); err != nil {
 		return err

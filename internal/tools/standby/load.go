@@ -23,8 +23,12 @@ import (
 // skipBatchBytes is the size of the differences that a skip stores at once.
 const skipBatchBytes = 16 << 20
 
-// errSkipFailed marks a failure after which loadCluster may be called again.
-var errSkipFailed = errors.New("store the differences to the later base")
+var (
+	// errSkipFailed marks a failure after which loadCluster may be called again.
+	errSkipFailed = errors.New("store the differences to the later base")
+	// errRolledBack refuses a skip to a state that does not follow the standby's.
+	errRolledBack = errors.New("a recovery or a rollback of the source has returned")
+)
 
 // canLoadLaterBase reports whether a base of the archive is past replayErr, the failure of a replay.
 // A key that does not match is no reason for a load, since the key file may get it.
@@ -44,7 +48,7 @@ func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool,
 // loader is the state of one command's loads.
 type loader struct {
 	Options
-	// failedSkipSequence is the Limit of the skip that this command could not complete, or zero.
+	// failedSkipSequence is the Limit at which a skip of this command has failed, or zero.
 	failedSkipSequence uint64
 }
 
@@ -60,7 +64,7 @@ func (l *loader) loadCluster(ctx context.Context, c *clusterclient.Cluster, arch
 	}
 	if record := c.State.GetStandby(); record != nil && l.canSkip(c, record) {
 		r := newReplayer(l.Options, c, *record)
-		if err = r.skipSegments(ctx); err != nil && r.record.IsSkipping {
+		if err = r.skipSegments(ctx); err != nil && (r.record.IsSkipping || errors.Is(err, errRolledBack)) {
 			l.failedSkipSequence, err = r.record.Limit.Sequence, fmt.Errorf("%w: %w", errSkipFailed, err)
 		}
 		return record.IngestID, err
@@ -91,7 +95,7 @@ func (l *loader) canSkip(c *clusterclient.Cluster, record *cluster.Standby) bool
 	if record.IsPromoting || c.State.GetFormatVersion() < codec.Version7 {
 		return false
 	}
-	return record.Stored.Sequence == record.Limit.Sequence || (record.IsSkipping && record.Limit.Sequence != l.failedSkipSequence)
+	return record.Limit.Sequence != l.failedSkipSequence && (record.IsSkipping || record.Stored.Sequence == record.Limit.Sequence)
 }
 
 func (o Options) assembleFile(ctx context.Context, target archive.Target, archiveID uint64) (*backup.File, archive.Point, error) {
@@ -119,7 +123,9 @@ func (r *replayer) skipSegments(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if r.record.IsSkipping && end.Revision == r.record.Limit.Revision {
+	if end.Revision < r.record.Stored.Revision {
+		return fmt.Errorf("%w it to revision %d", errRolledBack, end.Revision)
+	} else if r.record.IsSkipping && end.Revision == r.record.Limit.Revision {
 		end.Sequence = r.record.Limit.Sequence // Segments without changes may have one revision.
 	}
 	if err := r.discardHistoryIfDue(ctx); err != nil {
@@ -162,12 +168,15 @@ func (r *replayer) storeDifferences(ctx context.Context, source paging.Pages, en
 		changes, byteCount = nil, 0
 		return err
 	}
-	err = compareStates(r.readState(ctx, advanced.Revision, keyspace.Span{}, storedRevision, true), source, func(change domain.KeyValue, _ bool) error {
+	stored := paging.PrefetchPages(ctx, func(ctx context.Context) paging.Pages {
+		return r.readState(ctx, advanced.Revision, keyspace.Span{}, storedRevision, false)
+	})
+	err = compareStates(stored, source, func(change domain.KeyValue, _ bool) error {
 		if !change.IsLive() && end.Revision > storedRevision {
 			// A shard discards all changes of one revision in one step, so the tombstones need different ones.
 			change.ModRevision = storedRevision + 1 + domain.Revision(changeCount)%(end.Revision-storedRevision)
 		} else if change.ModRevision <= storedRevision {
-			return fmt.Errorf("a recovery of the source has returned key %q to revision %d", change.Key, change.ModRevision)
+			return fmt.Errorf("%w key %q to revision %d", errRolledBack, change.Key, change.ModRevision)
 		}
 		changes, byteCount, changeCount = append(changes, change), byteCount+archive.GetByteCount(&change), changeCount+1
 		if byteCount < skipBatchBytes {

@@ -1,11 +1,13 @@
 package standby
 
 import (
+	"bytes"
 	"context"
 	"iter"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
@@ -17,7 +19,7 @@ func (r *replayer) readState(ctx context.Context, closedRevision domain.Revision
 	})
 }
 
-// compareStates visits each key that only one of two states has, or that differs in its revision, in ascending order. change is the
+// compareStates visits each key that only one of two states has, or whose versions differ, in ascending order. change is the
 // version in current, or else has only the Key. followsChange is true if the preceding key of the two states has changed too.
 func compareStates(former, current paging.Pages, visit func(change domain.KeyValue, followsChange bool) error) (err error) {
 	pullFormer, stopFormer := iter.Pull(iterateObjects(former, &err))
@@ -32,7 +34,7 @@ func compareStates(former, current paging.Pages, visit func(change domain.KeyVal
 			change = domain.KeyValue{Key: left.Key}
 		}
 		isInFormer := hasLeft && left.Key == change.Key
-		isChanged := !isInFormer || left.ModRevision != change.ModRevision
+		isChanged := !isInFormer || isDeleted || !isSameVersion(left, change)
 		if isChanged {
 			if err := visit(change, followsChange); err != nil {
 				return err
@@ -46,6 +48,12 @@ func compareStates(former, current paging.Pages, visit func(change domain.KeyVal
 		}
 	}
 	return err
+}
+
+// isSameVersion ignores the TTL. After a rollback of the source, two versions may have one revision.
+func isSameVersion(a, b domain.KeyValue) bool {
+	return a.ModRevision == b.ModRevision && a.CreateRevision == b.CreateRevision && a.Version == b.Version && a.Lease == b.Lease &&
+		(bytes.Equal(a.Value, b.Value) || bytes.Equal(payload.AddChecksum(a.Key, a.Value), payload.AddChecksum(b.Key, b.Value)))
 }
 
 // iterateObjects ends at an error of source, which it stores in *failure.
