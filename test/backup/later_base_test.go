@@ -77,3 +77,20 @@ func TestStandbyLoadsAllOfABaseThatFollowsARollback(t *testing.T) {
 	standby.requirePromotion(t, log.location)
 	require.Equal(t, log.state, standby.readState(t, 0))
 }
+
+func TestPromotionReadsALogWhoseLastSegmentsWereWrittenAgain(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	kept := log.last
+	log.putValue(secretKey, "in both versions of the log")
+	changes, follower := log.next.Changes, standby.startSubcommand(t, "restore", log.location, "--follow")
+	log.publishSegment()
+	standby.waitForStandby(t, log.publishSegment())
+	follower.Stop(t)
+	require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{"0000000000000002", "0000000000000003"}))
+	log.last, log.next.After, log.next.Changes = kept, kept.Through, changes
+	log.putValue("later", "")
+	log.publishSegment()
+	standby.requirePromotion(t, log.location)
+	require.Equal(t, log.state, standby.readState(t, 0))
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -27,22 +26,36 @@ var (
 	// errSkipFailed marks a failure after which loadCluster may be called again.
 	errSkipFailed = errors.New("store the differences to the later base")
 	// errRolledBack refuses a skip to a state that does not follow the standby's.
-	errRolledBack = errors.New("a recovery or a rollback of the source has returned")
+	errRolledBack = errors.New("a recovery or a rollback of the source or the location has returned")
 )
 
-// canLoadLaterBase reports whether a base of the archive is past replayErr, the failure of a replay.
+// canLoadLaterBase reports whether loadCluster can get past replayErr, the failure of a replay.
 // A key that does not match is no reason for a load, since the key file may get it.
 func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool, error) {
 	if (!archive.IsDamage(replayErr) && !errors.Is(replayErr, archive.ErrGap)) || errors.Is(replayErr, encryption.ErrKeyMismatch) {
 		return false, nil
 	}
-	bases, err := r.Archive.ListBases(ctx)
-	if err != nil || !slices.ContainsFunc(bases, func(base archive.Base) bool { return base.Sequence > r.position.Sequence || r.record.IsSkipping }) {
+	if hasLaterState, err := r.hasLaterState(ctx); !hasLaterState {
 		return false, err
 	}
 	// A command that was paused may miss pruned segments which another one has stored.
-	err = r.advanceRecord(ctx, cluster.Standby{})
+	err := r.advanceRecord(ctx, cluster.Standby{})
 	return err == nil && r.record.Stored.Sequence == r.position.Sequence, err
+}
+
+// hasLaterState reports whether a restore may reach a state after position without the segment that has failed.
+func (r *replayer) hasLaterState(ctx context.Context) (bool, error) {
+	bases, err := r.Archive.ListBases(ctx)
+	if err != nil || len(bases) == 0 {
+		return false, err
+	} else if r.record.IsSkipping || bases[len(bases)-1].Sequence > r.position.Sequence {
+		return true, nil
+	} else if err := r.Archive.CheckPoint(ctx, r.position); !archive.IsDamage(err) {
+		return false, err
+	}
+	// The location has lost the standby's last segments, and the backup may have used their numbers again.
+	_, head, err := r.Archive.FindHead(ctx)
+	return err == nil && head != nil && head.ArchiveID == r.position.ArchiveID && head.Through > r.position.Revision, err
 }
 
 // loader is the state of one command's loads.
@@ -123,8 +136,8 @@ func (r *replayer) skipSegments(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if end.Revision < r.record.Stored.Revision {
-		return fmt.Errorf("%w it to revision %d", errRolledBack, end.Revision)
+	if end.Revision < r.record.Stored.Revision || (!r.record.IsSkipping && end.Sequence <= r.record.Stored.Sequence) {
+		return fmt.Errorf("%w the log to segment %d at revision %d", errRolledBack, end.Sequence, end.Revision)
 	} else if r.record.IsSkipping && end.Revision == r.record.Limit.Revision {
 		end.Sequence = r.record.Limit.Sequence // Segments without changes may have one revision.
 	}
