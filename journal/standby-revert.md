@@ -27,3 +27,17 @@ With a revert, a later base is one more batch: its differences to the stored sta
 Any command may finish it, with the same target. One that fails at that, for example because the target is pruned, loads everything instead.
 
 A recovered catalog gets such a batch with a limit that no command can reach.
+
+## The random test
+
+`TestInterruptedCommandsLoseNoWrite` ends or pauses the commands at their calls to the gateway, through a proxy, so it reaches states that last only milliseconds.
+
+| Program | Seeds | Failed |
+|---|---|---|
+| With the fixes through N643 and N672 | 1 to 200 | 0 |
+| Without the fix of E1 | 1 to 18 | 4: seeds 6, 7, 12 and 18 |
+| Without that of E3 | 1 to 18 | 2: seeds 4 and 16 |
+| Without that of E9 | 1 to 18 | 4: seeds 2, 5, 11 and 14 |
+
+Its first run found E2, whose fix had not landed. An earlier run of 100 seeds failed twice, because the test missed the exit of a follower.
+It has no rollback of the source and no reused standby, so a model tester found N711 to N713 instead.
