@@ -16,5 +16,5 @@
   The cluster may also have overtaken the archive by the time that the backup reconnects, so a comparison of revisions is not a complete check.
 - **Fix:** each segment names the last saved change. After it has read the next changes, the writer checks that the cluster's revision is not lower, and that the cluster
   still has that change with that value. Otherwise it starts a new chain.
-- **Cost:** one more call for each segment. A rollback goes unnoticed if the revisions have overtaken the log, and that change is compacted or the chain has none.
+- **Cost:** one more call for each segment. A rollback goes unnoticed if the revisions have overtaken the log, and that change is compacted. See also [N714](N714-backup-misses-the-rollback-of-an-idle-cluster.md).
 - **Test:** `TestRollbackOfTheClusterStartsANewChain`.

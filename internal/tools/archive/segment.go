@@ -74,7 +74,7 @@ type Header struct {
 	RetainedSince time.Time     `json:"retained_since,omitzero" since:"7"`
 	Retention     time.Duration `json:"retention,omitempty" since:"7"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
-	// LastChange is the last one of the chain through this segment, or zero.
+	// LastChange is the last one of the chain through this segment. Without a Key, it only states that none follows its Revision.
 	LastChange     ChangeID  `json:"last_change,omitzero" since:"7"`
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`

@@ -156,11 +156,13 @@ func (c *fakeCluster) putKey() domain.Revision { return c.putExpiringKey(0, 0) }
 
 // putExpiringKey writes a key for which the shard always reports remainingTTL, as it does once its clock has stopped.
 func (c *fakeCluster) putExpiringKey(lease int64, remainingTTL time.Duration) domain.Revision {
-	return c.edit(func(revision domain.Revision) {
-		key := fmt.Sprintf("key-%09d", revision)
-		c.changes = append(c.changes, domain.KeyValue{
-			Key: key, Value: payload.EncodeWithChecksum(key, []byte("value")), CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease, Deadline: remainingTTL,
-		})
+	return c.edit(func(revision domain.Revision) { c.addChange(revision, lease, remainingTTL) })
+}
+
+func (c *fakeCluster) addChange(revision domain.Revision, lease int64, remainingTTL time.Duration) {
+	key := fmt.Sprintf("key-%09d", revision)
+	c.changes = append(c.changes, domain.KeyValue{
+		Key: key, Value: payload.EncodeWithChecksum(key, []byte("value")), CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease, Deadline: remainingTTL,
 	})
 }
 

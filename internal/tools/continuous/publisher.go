@@ -117,6 +117,7 @@ func (s *session) followChanges(ctx context.Context) (err error) {
 // collectSegments sends the segments after previous, with only their changes, revisions and marks.
 func (s *session) collectSegments(ctx context.Context, previous archive.Header, output chan<- *archive.Segment) error {
 	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, maxPageCount: maxReadCount, taken: previous.Through, merged: previous.Through}
+	previous.LastChange.Revision = cmp.Or(previous.LastChange.Revision, previous.Through)
 	for {
 		target, isOpen, err := s.sampler.waitForMark(ctx)
 		if err != nil || !isOpen {

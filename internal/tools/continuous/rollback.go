@@ -30,21 +30,47 @@ func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (a
 // checkHistory follows the read of the changes from previous to target. It fails if they belong to another history than previous.
 // Calls outlast a restart of the cluster, so every segment needs it.
 func (s *session) checkHistory(ctx context.Context, previous archive.Header, target archive.Mark) error {
-	expected := previous.LastChange
 	if target.Revision < previous.Through {
 		return fmt.Errorf("%w from revision %d to %d", errRolledBack, previous.Through, target.Revision)
-	} else if expected.Revision == 0 {
+	}
+	for _, check := range []func(context.Context, archive.Header) error{s.checkLastChange, s.checkEmptyInterval} {
+		// The backup holds no history below its last segment.
+		if err := check(ctx, previous); err != nil && !errors.Is(err, clusterclient.ErrHistoryGap) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLastChange fails unless the cluster has the LastChange of previous.
+func (s *session) checkLastChange(ctx context.Context, previous archive.Header) error {
+	expected := previous.LastChange
+	if len(expected.Key) == 0 {
 		return nil
 	}
 	page, err := s.cluster.ReadChanges(ctx, keyspace.NewKeySpan(string(expected.Key)), expected.Revision-1, expected.Revision, minPageBytes)
-	if errors.Is(err, clusterclient.ErrHistoryGap) {
-		return nil // The backup holds no history below its last segment.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	actual, err := identifyLastChange(page.Changes, archive.ChangeID{})
 	if err == nil && (actual.Revision != expected.Revision || actual.Checksum != expected.Checksum) {
 		return fmt.Errorf("%w: it no longer has the saved change of key %.100q at revision %d", errRolledBack, expected.Key, expected.Revision)
+	}
+	return err
+}
+
+// checkEmptyInterval fails if the cluster has a change between the LastChange of previous and its end.
+func (s *session) checkEmptyInterval(ctx context.Context, previous archive.Header) error {
+	// After a rollback, revisions continue at a ceiling, which is always far above the last change. That spares a busy cluster the calls.
+	const minSkippedCount = 1024
+	after := previous.LastChange.Revision
+	if previous.Through-after < minSkippedCount {
+		return nil
+	}
+	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: 1, taken: after, merged: after}
+	segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, previous.Through)
+	if err == nil && len(segment.Changes)+len(changes.changes) > 0 {
+		return fmt.Errorf("%w: it has changes between the revisions %d and %d, where the backup has saved none", errRolledBack, after, previous.Through)
 	}
 	return err
 }

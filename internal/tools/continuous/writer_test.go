@@ -232,3 +232,17 @@ func TestStopFailsIfItsBaseKeepsFailing(t *testing.T) {
 	writer.signalStop()
 	require.ErrorIs(t, writer.waitForExit(), os.ErrPermission)
 }
+
+func TestRollbackOfAnIdleClusterStartsANewChain(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	reusedRevision := source.getRevision() + 1
+	waitForRevision(t, archived, reusedRevision+2000)
+	source.edit(func(domain.Revision) { source.addChange(reusedRevision, 0, 0) })
+	writer.waitForMessage("rolled back", 1)
+	writer.stopCleanly()
+	require.Len(t, readObjects(t, archived, archive.Target{}), 1)
+}
