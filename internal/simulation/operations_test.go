@@ -89,7 +89,9 @@ func (r *operationsRun) removeDrainedNodes(task *eventloop.Task) {
 			r.crashMachines(m)
 			r.removed = append(r.removed, m)
 			r.waitUntil(task, "the removal of a node", func() bool {
-				return callAdmin(r.simulation, task, admin.MethodRemoveNode, admin.NodeRequest{Node: node.ID}, nil, "is running", "sequencer epoch").err == nil
+				// An attempt that has timed out may still remove the node.
+				callAdmin(r.simulation, task, admin.MethodRemoveNode, admin.NodeRequest{Node: node.ID}, nil, "is running", "sequencer epoch", "not registered")
+				return r.getState().FindNode(node.ID) == nil
 			})
 		}
 	}
@@ -164,7 +166,11 @@ func (r *operationsRun) stopAllowedMachines(task *eventloop.Task) {
 	stopped, kind := []*machine{r.drawReplicaMachine()}, "node"
 	if zone := stopped[0].Zone; zone != "" {
 		err := status.CheckSafeToStopZone(zone)
-		checkReply(r.simulation, err == nil || len(status.Problems) > 0, "status has no problem, but %v", err)
+		zones := map[string]bool{}
+		for _, m := range excludeMachines(r.listRunningMachines(), r.listMachines(cluster.RoleGateway)...) {
+			zones[m.Zone] = true
+		}
+		checkReply(r.simulation, err == nil || len(status.Problems) > 0 || len(zones) < cluster.MinRedundantCount, "status has no problem, but %v", err)
 		if err == nil && r.drawChance(0.8) {
 			stopped, kind = slices.DeleteFunc(r.listRunningMachines(), func(m *machine) bool { return m.Zone != zone }), "zone"
 		}

@@ -60,6 +60,8 @@ type attestation struct {
 	// isIdle is true if there was no request since the last runMaintenance.
 	isIdle           bool
 	attestedSequence uint64
+	// acknowledgements and queries belong to the list coordinators. A minority of one list can be a majority of a later one.
+	coordinators     []domain.NodeID
 	acknowledgements acknowledgementSet
 	queries          map[domain.NodeID]queryProgress
 	legacyQuorum     legacyQuorum
@@ -103,6 +105,9 @@ func (a *Attester) RequestAttestation(lsn DurableLSN, waiter Waiter) {
 		a.retryTimer = a.loop.RunAfter(retryInterval, a.triggerWaiters)
 	}
 	coordinators := a.members.getMembers().Coordinators
+	if !slices.Equal(coordinators, progress.coordinators) {
+		progress.coordinators, progress.acknowledgements, progress.queries = coordinators, acknowledgementSet{}, map[domain.NodeID]queryProgress{}
+	}
 	if key.needsRecoveries && len(coordinators) > 0 && a.loop.IsVersionActive(codec.Version6) && a.addToBatch(lsn, progress) {
 		return
 	}
@@ -124,6 +129,7 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 		return
 	}
 	progress.queries[node] = queryProgress{sentSequence: lsn.Sequence, sendTime: now, unansweredCount: last.unansweredCount + 1}
+	acknowledgements := progress.acknowledgements
 	a.loop.Call(node, &query{Disk: lsn.Disk, LSN: lsn}, callTimeout, func(message wire.Message, _ error) {
 		response, ok := message.(*reply)
 		if !ok {
@@ -132,7 +138,7 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 		a.members.recordCoordinators(response.Coordinators)
 		a.recordReplacedShards(response.ReplacedShards)
 		isStorageWitness := progress.legacyQuorum.addReply(node, lsn, response)
-		if (!needsRecoveries || !response.MayLackRecoveries) && progress.acknowledgements.addReply(node, lsn, response) || isStorageWitness {
+		if (!needsRecoveries || !response.MayLackRecoveries) && acknowledgements.addReply(node, lsn, response) || isStorageWitness {
 			answered := progress.queries[node]
 			answered.unansweredCount = 0
 			progress.queries[node] = answered
@@ -143,7 +149,9 @@ func (a *Attester) sendLSN(node domain.NodeID, progress *attestation, lsn Durabl
 
 // countAcknowledgements raises progress.attestedSequence to sequence if a majority has acknowledged that.
 func (a *Attester) countAcknowledgements(progress *attestation, sequence uint64) {
-	if sequence > progress.attestedSequence && progress.acknowledgements.hasMajority(a.members.getMembers(), sequence, progress.legacyQuorum.getExcludedNode(sequence)) {
+	members := a.members.getMembers()
+	if sequence > progress.attestedSequence && slices.Equal(members.Coordinators, progress.coordinators) &&
+		progress.acknowledgements.hasMajority(members, sequence, progress.legacyQuorum.getExcludedNode(sequence)) {
 		a.raiseAttested(progress, sequence)
 	}
 }

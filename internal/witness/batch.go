@@ -28,7 +28,9 @@ const (
 type batch struct {
 	lsns []DurableLSN
 	// requests are the consecutive parts of lsns.
-	requests         []batchRequest
+	requests []batchRequest
+	// coordinators are the witnesses at sendTime. Only their majority counts.
+	coordinators     []domain.NodeID
 	acknowledgements acknowledgementSet
 	// refusedIndexes has the reply.RefusedIndexes of all acknowledgements.
 	refusedIndexes []int
@@ -115,9 +117,9 @@ func (a *Attester) sendBatch() {
 	b := a.next
 	a.relayTimer.Stop()
 	a.next, a.sendTime, b.acknowledgements = batch{}, a.loop.GetTime(), acknowledgementSet{}
-	b.sendTime = a.sendTime
+	b.sendTime, b.coordinators = a.sendTime, a.members.getMembers().Coordinators
 	request := &batchQuery{LSNs: b.lsns}
-	for _, node := range a.members.getMembers().Coordinators {
+	for _, node := range b.coordinators {
 		if node == a.loop.ID || !a.loop.GetPath(node).IsSilent() {
 			a.loop.Call(node, request, callTimeout, func(message wire.Message, _ error) {
 				if response, ok := message.(*reply); ok {
@@ -135,7 +137,8 @@ func (a *Attester) handleBatchReply(b *batch, node domain.NodeID, response *repl
 	if response.MayLackRecoveries || response.MayLackLSNs || !b.acknowledgements.addAcknowledgement(node, acknowledgement{batchSequence, response.LSNs}) {
 		return
 	}
-	if b.refusedIndexes = append(b.refusedIndexes, response.RefusedIndexes...); !b.acknowledgements.hasMajority(a.members.getMembers(), batchSequence, 0) {
+	b.refusedIndexes = append(b.refusedIndexes, response.RefusedIndexes...)
+	if members := a.members.getMembers(); !slices.Equal(members.Coordinators, b.coordinators) || !b.acknowledgements.hasMajority(members, batchSequence, 0) {
 		return
 	}
 	if len(b.requests) > 0 {

@@ -103,7 +103,7 @@ func (s *Service) GetWait() *Wait {
 	}
 	e := s.getEvidence(s.round)
 	result := e.evaluate()
-	wait := &Wait{Reason: string(result), Absent: e.listAbsent(slices.Concat(e.members.Coordinators, e.members.LeavingCoordinators, e.members.UnlistedNodes))}
+	wait := &Wait{Reason: string(result), Absent: e.listAbsent(slices.Concat(e.members.Coordinators, e.members.listPredecessors(), e.members.UnlistedNodes))}
 	switch {
 	case result == verdictConfirmed:
 		return nil

@@ -15,6 +15,7 @@
 // A node whose [BootRecord] does not match its disk compares the disk with the witnesses' LSNs. It waits, without a
 // timeout, until one of the answers must come from an intact holder of each attested LSN; see evidence.evaluate. It then
 // has such a quorum store its new start. That quorum refuses the LSNs of earlier starts, so none is attested afterward.
+// A merge that meets both an LSN and a start without it refuses both incarnations.
 //
 // # Verification of a witness
 //

@@ -40,6 +40,14 @@ type answer struct {
 	hasCatalog bool
 }
 
+// newAnswer takes the reply to a round under the list coordinators. A sender with an older list knows nothing of that one's change.
+func newAnswer(response *reply, coordinators []domain.NodeID) answer {
+	return answer{
+		state: response.getState(), startID: response.StartID, hasCatalog: response.Coordinators.CatalogVersion > 0,
+		isListFinal: response.IsListFinal && slices.Equal(response.Coordinators.Nodes, coordinators),
+	}
+}
+
 // evidence is the input of a disk check or a merge. No answer in it contradicts the disk, since that ends the check.
 type evidence struct {
 	members Members
@@ -99,12 +107,15 @@ func (e evidence) lacksUnlistedNode() bool {
 // lacksPredecessor reports whether a replaced witness may exist that has not answered, beside a successor that has not
 // merged. An LSN then has W-1 holders in the list, and in an odd list all of those may have lost it.
 func (e evidence) lacksPredecessor() bool {
-	hasSuccessor, isListFinal := false, false
-	for _, node := range e.members.Coordinators {
-		given := e.answers[node]
-		hasSuccessor, isListFinal = hasSuccessor || given.state == StateNew || given.state == stateUnknown, isListFinal || given.isListFinal
+	mayBeSuccessor := func(node domain.NodeID) bool {
+		return e.answers[node].state == StateNew || e.answers[node].state == stateUnknown
 	}
-	return len(e.members.Coordinators)%2 == 1 && hasSuccessor && (slices.ContainsFunc(e.members.LeavingCoordinators, e.isAbsent) || e.members.isReported && !isListFinal)
+	// The view may have the same list from before a coordinator has left and returned. Otherwise the successor's view will catch up.
+	mayBeOutdated := !e.members.isAdopted && len(e.members.LeavingCoordinators) == 0 && slices.ContainsFunc(e.members.Coordinators, func(node domain.NodeID) bool {
+		return e.answers[node].state == StateNew && !e.answers[node].isListFinal
+	})
+	return len(e.members.Coordinators)%2 == 1 && slices.ContainsFunc(e.members.Coordinators, mayBeSuccessor) &&
+		(mayBeOutdated || e.members.hasUnknownPredecessor || slices.ContainsFunc(e.members.listPredecessors(), e.isAbsent))
 }
 
 // hasIntactHolder reports whether fewer than W witnesses can have stored an LSN that no answer shows:

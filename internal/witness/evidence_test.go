@@ -80,13 +80,27 @@ func TestEveryQuorumHasAnIntactHolder(t *testing.T) {
 // Node 3 replaces node 4, which has attested an LSN together with node 1.
 func TestAllWitnessesAreNoQuorumWithoutAReplacedHolder(t *testing.T) {
 	e := buildEvidence([]State{StateUnverified, StateVerified, StateNew})
-	for node, given := range e.answers {
-		e.answers[node] = answer{state: given.state}
+	e.answers[3] = answer{state: StateNew}
+	list := coordinatorList{CatalogVersion: 3, Nodes: e.members.Coordinators}
+	for name, test := range map[string]struct {
+		members  Members
+		expected verdict
+	}{
+		"the view has the list":        {Members{Coordinators: list.Nodes, LeavingCoordinators: []domain.NodeID{4}}, verdictConfirmed},
+		"the view has the successor":   {Members{CatalogVersion: 2, Coordinators: []domain.NodeID{1, 2, 4}, JoiningCoordinators: []domain.NodeID{3}}.adoptList(list), verdictConfirmed},
+		"the view had the list before": {Members{Coordinators: list.Nodes}, verdictNoIntactHolder},
+		"the view is older":            {Members{CatalogVersion: 1, Coordinators: []domain.NodeID{1, 2, 5}}.adoptList(list), verdictNoIntactHolder},
+	} {
+		e.members = test.members
+		delete(e.answers, 4)
+		require.Equal(t, verdictNoIntactHolder, e.evaluate(), name)
+		e.answers[4], e.answers[5] = answer{state: StateVerified}, answer{}
+		require.Equal(t, test.expected, e.evaluate(), name)
 	}
-	e.members.isReported = true
-	require.Equal(t, verdictNoIntactHolder, e.evaluate())
-	e.members.LeavingCoordinators, e.members.isReported = []domain.NodeID{4}, false
-	require.Equal(t, verdictNoIntactHolder, e.evaluate())
-	e.answers[4] = answer{state: StateVerified}
-	require.Equal(t, verdictConfirmed, e.evaluate())
+}
+
+func TestWitnessWithAFormerListDoesNotCallTheCurrentOneFinal(t *testing.T) {
+	response := &reply{Coordinators: coordinatorList{CatalogVersion: 1, Nodes: []domain.NodeID{1, 2, 3, 4, 5}}, IsListFinal: true}
+	require.True(t, newAnswer(response, response.Coordinators.Nodes).isListFinal)
+	require.False(t, newAnswer(response, []domain.NodeID{1, 2, 3, 4}).isListFinal)
 }

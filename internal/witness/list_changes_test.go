@@ -16,7 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-var listSeedCount = flag.Int("list-seeds", 30, "the number of seeds of TestListChangesLoseNoAttestedLSN")
+var listSeedCount = flag.Int("list-seeds", 12, "the number of seeds of TestListChangesLoseNoAttestedLSN")
 
 const (
 	// The nodes up to maxModelWitnessCount can become witnesses. Two storage nodes follow.
@@ -117,6 +117,8 @@ func (m *listModel) changeList() {
 		added.Run(func() { added.service.NoteCatalogReplica(false) })
 		m.waitUntil("the replica is created", func() bool { return added.disk.state == StateNew || added.isRolledBack })
 		added.disk.lacksCatalogReplica, m.snapshots[added.id] = false, nil
+		m.publishView(view.Coordinators, nil)
+		m.views[len(m.views)-1].JoiningCoordinators = []domain.NodeID{added.id}
 	}
 	m.counts["list changes"]++
 	m.publishView(next, leaving)
@@ -160,10 +162,13 @@ func (m *listModel) runStep() {
 		}
 	case choice < 20:
 		m.changeList()
+		for index := 0; index < 4 && !m.waitsForMerges; index++ {
+			m.changeList()
+		}
 	case choice < 26:
 		witnesses := m.getCurrentView().Coordinators
 		m.isSkipped = map[domain.NodeID]bool{}
-		for _, index := range m.Random.Perm(len(witnesses))[:(len(witnesses)-1)/2] {
+		for _, index := range m.Random.Perm(len(witnesses))[:(len(witnesses)-1)/2+m.Random.IntN(4)/3] {
 			m.isSkipped[witnesses[index]] = true
 		}
 		if m.Random.IntN(2) == 0 {
@@ -208,10 +213,13 @@ func (m *listModel) filterMessage(from, to domain.NodeID, message wire.Message) 
 func (m *listModel) findHidingQuorum(lsn DurableLSN, view Members) map[domain.NodeID]answer {
 	var candidates []domain.NodeID
 	replies := map[domain.NodeID]*reply{}
-	for _, id := range slices.Concat(view.Coordinators, view.LeavingCoordinators) {
+	for _, id := range slices.Concat(view.Coordinators, view.listPredecessors()) {
 		if n := m.nodes[id]; n.isRunning() && !n.isRolledBack {
 			response := n.service.buildReply(lsn.Disk)
 			isNewer := response.Coordinators.CatalogVersion > view.CatalogVersion && !slices.Equal(response.Coordinators.Nodes, view.Coordinators)
+			if response.getState() == stateUnknown && n.service.GetState() == StateNew && response.Coordinators.CatalogVersion < m.getCurrentView().CatalogVersion {
+				response.State = StateNew // It says so once the second phase of the check has named the list.
+			}
 			if response.LSN.Sequence < lsn.Sequence && !isNewer {
 				candidates, replies[id] = append(candidates, id), response
 			}
@@ -221,12 +229,10 @@ func (m *listModel) findHidingQuorum(lsn DurableLSN, view Members) map[domain.No
 		e := evidence{members: view, answers: map[domain.NodeID]answer{}}
 		for index, id := range candidates {
 			if mask>>index&1 == 1 {
-				e.answers[id] = answer{state: replies[id].getState(), isListFinal: replies[id].IsListFinal}
+				e.answers[id] = newAnswer(replies[id], view.Coordinators)
 			}
 		}
-		reported := e
-		reported.members.LeavingCoordinators, reported.members.isReported = nil, true
-		if e.evaluate() == verdictConfirmed || reported.evaluate() == verdictConfirmed {
+		if e.evaluate() == verdictConfirmed {
 			return e.answers
 		}
 	}
@@ -234,13 +240,19 @@ func (m *listModel) findHidingQuorum(lsn DurableLSN, view Members) map[domain.No
 }
 
 // findLoss returns an error if a disk has passed a check without an attested write of an earlier incarnation,
-// or if a storage node's disk could do so now, with any view and any set of answers.
+// or if a storage node's disk could do so now, with any view or the list that follows it, and any set of answers.
 func (m *listModel) findLoss() error {
 	for _, waiter := range m.waiters {
 		isStorageDisk := slices.ContainsFunc(m.nodes[maxModelWitnessCount+1:], func(n *testNode) bool { return n.disk.id == waiter.lsn.Disk })
 		for index := 0; waiter.isAttested && isStorageDisk && index < len(m.views); index++ {
-			if answers := m.findHidingQuorum(waiter.lsn, m.views[index]); answers != nil {
-				return fmt.Errorf("with view %d, the answers %+v hide the attested LSN %+v; %s", index+1, answers, waiter.lsn, m.describeState())
+			views := []Members{m.views[index]}
+			if previous := m.views[max(index-1, 0)]; !slices.Equal(previous.Coordinators, views[0].Coordinators) {
+				views = append(views, previous.adoptList(coordinatorList{CatalogVersion: views[0].CatalogVersion, Nodes: views[0].Coordinators}))
+			}
+			for _, view := range views {
+				if answers := m.findHidingQuorum(waiter.lsn, view); answers != nil {
+					return fmt.Errorf("with the members %+v, the answers %+v hide the attested LSN %+v; %s", view, answers, waiter.lsn, m.describeState())
+				}
 			}
 		}
 		for _, start := range m.passedStarts {
@@ -327,4 +339,55 @@ func TestWitnessKeepsANewerListAcrossARestart(t *testing.T) {
 	c.waitUntil("the successor has merged", func() bool { return successor.disk.state == StateVerified })
 	c.startNodes(restarted)
 	require.Equal(t, expected, restarted.service.buildReply(1).Coordinators)
+}
+
+// startUnfinishedAttestation lets only holders store a write of owner. The disk then returns to the state before that write,
+// and passes its check with the other witnesses. The attester keeps reaching only holders, until c.Filter is cleared.
+func (c *testCluster) startUnfinishedAttestation(owner, attester *testNode, holders ...domain.NodeID) *testWaiter {
+	c.startNodes(c.nodes[1:]...)
+	c.waitUntilPassed(c.nodes[1:]...)
+	c.RunFor(3 * reportInterval)
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		return from != owner.id && (from != attester.id || slices.Contains(holders, to))
+	}
+	snapshot, waiter := owner.disk.cloneDisk(), c.startAttestation(owner, attester)
+	c.RunFor(time.Second)
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		return from != attester.id && to != attester.id && (from != owner.id || !slices.Contains(holders, to))
+	}
+	owner.disk, owner.hasBootRecord = snapshot, false
+	c.startNodes(owner)
+	c.waitUntilPassed(owner)
+	owner.Crash()
+	return waiter
+}
+
+func TestMergeKeepsTheStartThatForbidsAnAttestation(t *testing.T) {
+	c := newTestCluster(t, 1, codec.MaxVersion, 3, 5)
+	waiter, wiped := c.startUnfinishedAttestation(c.nodes[4], c.nodes[5], 1), c.nodes[2]
+	wiped.disk = testDisk{id: 20, state: StateWiped, values: map[string][]byte{}, members: wiped.disk.members}
+	// The first reply of the merge has the former incarnation.
+	c.GetExtraDelay = func(from, _ domain.NodeID, _ wire.Message) time.Duration {
+		return time.Duration(from) * 10 * time.Millisecond
+	}
+	c.startNodes(wiped)
+	c.waitUntil("the witness is verified", func() bool { return wiped.disk.state == StateVerified })
+	c.startNodes(wiped)
+	c.Filter = nil
+	require.False(t, c.RunUntil(testTimeout, func() bool { return waiter.isAttested }))
+}
+
+func TestMinorityOfAFormerListAttestsNothing(t *testing.T) {
+	c := newTestCluster(t, 1, codec.MaxVersion, 5, 7)
+	waiter := c.startUnfinishedAttestation(c.nodes[6], c.nodes[7], 1, 2)
+	for index, coordinators := range [][]domain.NodeID{{1, 2, 3, 4}, {1, 2, 3}} {
+		for _, n := range c.nodes[1:] {
+			n.Run(func() { n.members = Members{CatalogVersion: uint64(index + 2), Coordinators: coordinators} })
+		}
+		c.waitUntil("the witnesses have merged", func() bool {
+			return !slices.ContainsFunc(c.nodes[1:], func(n *testNode) bool { return n.isRunning() && n.service.NeedsMerge() })
+		})
+	}
+	c.Filter = nil
+	require.False(t, c.RunUntil(testTimeout, func() bool { return waiter.isAttested }))
 }

@@ -14,14 +14,34 @@ type Members struct {
 	Coordinators []domain.NodeID
 	// LeavingCoordinators have been removed or replaced. They count toward no majority, but may have LSNs that their successors lack.
 	LeavingCoordinators []domain.NodeID
+	// JoiningCoordinators have a replica of the catalog, and are no witnesses yet.
+	JoiningCoordinators []domain.NodeID
 	// StorageNodes and UnlistedNodes are empty unless this node is the only one in Coordinators. The StorageNodes are then
 	// told its LSN and asked at its start, but belong to no quorum. The UnlistedNodes have a disk or a role that only
 	// the cluster file names, so this node's disk may be a snapshot from before they became coordinators.
 	StorageNodes, UnlistedNodes []domain.NodeID
 	// IsIncomplete is true while the node has yet to learn the coordinators. There is no quorum then.
 	IsIncomplete bool
-	// isReported is true if Coordinators is from a message, so that LeavingCoordinators is unknown.
-	isReported bool
+	// isAdopted and the other fields are set if Coordinators is from a message. formerCoordinators are those that only the view has.
+	// hasUnknownPredecessor is true if the view is older than the start of the last change.
+	formerCoordinators               []domain.NodeID
+	isAdopted, hasUnknownPredecessor bool
+}
+
+// adoptList returns the members under reported, which is newer than m.
+func (m Members) adoptList(reported coordinatorList) Members {
+	isUnknown := func(node domain.NodeID) bool {
+		return !m.isWitness(node) && !slices.Contains(m.JoiningCoordinators, node)
+	}
+	adopted := Members{CatalogVersion: reported.CatalogVersion, Coordinators: reported.Nodes, IsIncomplete: m.IsIncomplete, isAdopted: true}
+	adopted.formerCoordinators = slices.DeleteFunc(slices.Clone(m.Coordinators), adopted.isWitness)
+	adopted.hasUnknownPredecessor = m.CatalogVersion == 0 || slices.ContainsFunc(reported.Nodes, isUnknown)
+	return adopted
+}
+
+// listPredecessors returns the nodes that the last change may have replaced.
+func (m Members) listPredecessors() []domain.NodeID {
+	return slices.Concat(m.LeavingCoordinators, m.formerCoordinators)
 }
 
 func (m Members) isWitness(node domain.NodeID) bool { return slices.Contains(m.Coordinators, node) }
@@ -70,7 +90,7 @@ func (s *Service) getReportedList() coordinatorList {
 func (s *Service) getMembers() Members {
 	members, reported := s.host.GetMembers(), s.getReportedList()
 	if reported.CatalogVersion > members.CatalogVersion && !slices.Equal(reported.Nodes, members.Coordinators) {
-		return Members{CatalogVersion: reported.CatalogVersion, Coordinators: reported.Nodes, IsIncomplete: members.IsIncomplete, isReported: true}
+		return members.adoptList(reported)
 	}
 	members.CatalogVersion = max(members.CatalogVersion, reported.CatalogVersion)
 	return members

@@ -46,7 +46,7 @@ func (s *Service) getEvidence(r *round) evidence {
 // listRecipients returns the nodes that r asks.
 func (s *Service) listRecipients(r *round) []domain.NodeID {
 	members := s.getMembers()
-	nodes := slices.Concat(members.Coordinators, members.LeavingCoordinators, members.UnlistedNodes)
+	nodes := slices.Concat(members.Coordinators, members.listPredecessors(), members.UnlistedNodes)
 	if !r.isMerge() {
 		nodes = slices.Concat(nodes, members.StorageNodes, s.host.ListPeers(), (&legacyQuorum{lists: s.getLegacyOwnerFields().StorageLists}).listNodes())
 	}
@@ -110,9 +110,7 @@ func (s *Service) sendQueries(r *round) {
 			} else if s.phase == phaseComparing {
 				s.matchAcceptedID(node)
 			}
-			r.answers[node] = answer{
-				state: response.getState(), startID: response.StartID, isListFinal: response.IsListFinal, hasCatalog: response.Coordinators.CatalogVersion > 0,
-			}
+			r.answers[node] = newAnswer(response, members.Coordinators)
 			r.changes.Broadcast()
 		})
 	}

@@ -74,10 +74,17 @@ func (s *store) loadRecords(log Log) error {
 	return decodeRecord(log, coordinatorsKey, &s.coordinators)
 }
 
+// raiseLSN keeps the higher LSN. If each incarnation lacks a write of the other, either may have had a quorum store it.
+// The result then belongs to no incarnation, and so refuses both.
 func (s *store) raiseLSN(lsn DurableLSN) {
-	if known, isKnown := s.lsns[lsn.Disk]; lsn.Sequence > known.Sequence {
+	known, isKnown := s.lsns[lsn.Disk]
+	isConflict := lsn.IsBehind(known) && known.IsBehind(lsn)
+	if isConflict {
+		lsn = DurableLSN{Disk: lsn.Disk, Sequence: max(lsn.Sequence, known.Sequence)}
+	}
+	if lsn.Sequence > known.Sequence || isConflict && lsn != known {
 		s.lsns[lsn.Disk], s.changedDisks[lsn.Disk] = lsn, true
-		s.hasNewDisk, s.isUnnumbered = s.hasNewDisk || !isKnown, true
+		s.hasNewDisk, s.isUnnumbered = s.hasNewDisk || !isKnown || isConflict, true
 	}
 }
 

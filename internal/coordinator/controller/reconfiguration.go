@@ -59,6 +59,11 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 			continue
 		}
 		if !shard.IsReconfiguring() {
+			// The replicas store their commit index with the next entry. Without one, a power loss could
+			// leave all with a view in which a dropped witness is still leaving, and so counts as absent.
+			if key.hasWitnesses {
+				c.TryCommand(task, catalogstate.ReserveRevisions{})
+			}
 			return
 		}
 		if key.hasWitnesses && !c.waitForMerges(task, c.View.GetState()) {

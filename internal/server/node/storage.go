@@ -114,8 +114,12 @@ func (n *Node) getWitnesses() (witnesses witness.Members) {
 	}
 	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
 		for _, member := range catalog.Replicas {
-			if id := member.ID.GetNode(); member.IsLeaving && !slices.Contains(witnesses.Coordinators, id) {
+			switch id := member.ID.GetNode(); {
+			case slices.Contains(witnesses.Coordinators, id):
+			case member.IsLeaving:
 				witnesses.LeavingCoordinators = append(witnesses.LeavingCoordinators, id)
+			default:
+				witnesses.JoiningCoordinators = append(witnesses.JoiningCoordinators, id)
 			}
 		}
 	}
