@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/util/sets"
@@ -30,6 +29,8 @@ const (
 	// overloadStallTimeout if overloadWaiterCount do, or if the budget has no room for its events.
 	stallTimeout, overloadStallTimeout = 5 * time.Second, time.Second
 	overloadWaiterCount                = 64
+	// maxBlockedTurnTime is the time for which a client may block one response of the store before it yields its turn.
+	maxBlockedTurnTime = time.Second
 
 	// Upstream's encoder keeps buffers of encoderFactor times the largest object that it has encoded, until the watch
 	// ends. Those for objects up to maxUnreservedObjectBytes count as part of the watch itself.
@@ -37,8 +38,6 @@ const (
 
 	slowClientFlow, encoderFlow = "slow clients", "encoders"
 )
-
-var errEncoderMemory = apierrors.NewTooManyRequests("The server must release the buffers of this watch. Resume it from the last bookmark.", 1)
 
 // decoratedResources have registries that modify the objects of watch events.
 var decoratedResources = sets.New(schema.GroupResource{Resource: "services"}, schema.GroupResource{Resource: "persistentvolumeclaims"})
@@ -61,7 +60,9 @@ type delivery struct {
 	groupBytes                      int
 	// largestObjectBytes is the stored size of the largest object that was sent from a private read.
 	largestObjectBytes int
-	isAborted          bool
+	// blockedTurnTime estimates the time for which writes have blocked since it was reset.
+	blockedTurnTime time.Duration
+	isAborted       bool
 }
 
 func newDelivery(budget *memorybudget.Budget, userName string, client Client) delivery {
@@ -89,20 +90,21 @@ func (w *watcher) reserveMemory(byteCount int) error {
 	return w.reservation.Acquire(w.ctx, w.hub.objectType.Resource.String()+" "+kind, byteCount)
 }
 
-// reserveEncoderMemory follows a private read. If it fails, only the end of the watch can free that memory.
-func (w *watcher) reserveEncoderMemory() error {
-	if w.request.Client == nil || w.largestObjectBytes <= maxUnreservedObjectBytes {
-		return nil
-	}
-	w.reservation.Release()
-	if !w.encoderReservation.TryAcquire(encoderFlow, encoderFactor*w.largestObjectBytes) {
-		return errEncoderMemory
-	}
-	return nil
+// reserveEncoderMemory covers the buffers that outlast a private read. Only the end of the watch frees them.
+func (w *watcher) reserveEncoderMemory(flowName string) (isReserved bool) {
+	return w.request.Client == nil || w.largestObjectBytes <= maxUnreservedObjectBytes ||
+		w.encoderReservation.TryAcquire(flowName, encoderFactor*w.largestObjectBytes)
+}
+
+// shouldYieldTurn reports whether a slow client should pass its reservation to a waiting watcher. Fast ones keep it, so
+// that they finish in order.
+func (w *watcher) shouldYieldTurn() bool {
+	return w.blockedTurnTime >= maxBlockedTurnTime && w.hub.budget.GetWaiterCount() > 0 && w.reserveEncoderMemory(slowClientFlow)
 }
 
 // sendGroups sends the selected ones of changes, and clears the slice.
 func (w *watcher) sendGroups(changes []*change) error {
+	defer func() { w.groupBytes = 0 }()
 	for len(changes) > 0 {
 		group := changes[:countGroup(changes)]
 		if w.groupBytes = estimateMemory(group...); w.isReadingPrivately() {
@@ -118,7 +120,7 @@ func (w *watcher) sendGroups(changes []*change) error {
 		if err := w.sendGroup(group); err != nil {
 			return err
 		}
-		if w.groupBytes = 0; !w.isReadingPrivately() {
+		if !w.isReadingPrivately() {
 			w.reservation.Release()
 		}
 		changes = changes[len(group):]
@@ -190,6 +192,7 @@ func (w *watcher) waitForClient(results chan<- watch.Event, event watch.Event, f
 		if w.request.Client != nil {
 			blockedTime = w.request.Client.GetBlockedTime()
 		}
+		w.blockedTurnTime += min(blockedTime, stallCheckInterval)
 		if blockedTime >= overloadStallTimeout {
 			flowcontrol.WatchInitialized(w.ctx)
 		}

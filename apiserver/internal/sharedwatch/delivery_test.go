@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
@@ -22,7 +21,7 @@ type fakeClient struct {
 	writeStartTime      atomic.Pointer[time.Time]
 	aborted, finished   chan struct{}
 	eventCount          atomic.Int32
-	isSynced, isResumed atomic.Bool
+	isSynced, hasFailed atomic.Bool
 	isSeatReleased      atomic.Bool
 }
 
@@ -69,7 +68,7 @@ func startClient(t *testing.T, hub *Hub, request Request, writeTime time.Duratio
 			case watch.Bookmark:
 				c.isSynced.Store(true)
 			case watch.Error:
-				c.isResumed.Store(apierrors.IsTooManyRequests(apierrors.FromObject(event.Object)))
+				c.hasFailed.Store(true)
 			default:
 				c.eventCount.Add(1)
 			}
@@ -134,7 +133,7 @@ func TestPrivateReadsStayWithinTheBudget(t *testing.T) {
 				for _, c := range readers {
 					require.EqualValues(t, totalBytes/objectBytes, c.eventCount.Load())
 					require.True(t, c.isSynced.Load())
-					require.Equal(t, c.isFinished(), c.isResumed.Load())
+					require.False(t, c.hasFailed.Load())
 				}
 				// The encoders of large objects do not all fit.
 				require.Equal(t, objectBytes > maxUnreservedObjectBytes, countClients(readers, (*fakeClient).isFinished) > 0)
@@ -184,4 +183,53 @@ func TestStalledFollowersAreEndedOnlyBeyondTheBudget(t *testing.T) {
 			require.Equal(t, map[bool]int{true: 99}[shouldEnd], countClients(stalled, (*fakeClient).isFinished))
 		})
 	}
+}
+
+func TestReplayWithASlowFirstResponseFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		source.replayDelay = 3 * replayIdleTimeout
+		source.writePod(t, "x", "a", 100<<10)
+		clients := startClients(t, hub, newRequest(t, "", 1), 10, 0)
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.eventCount.Load() == 1 }))
+	})
+}
+
+func TestSlowReadersYieldTheirTurns(t *testing.T) {
+	const objectCount = 100
+	for _, request := range []Request{newSnapshotRequest(t, ""), newRequest(t, "", 1)} {
+		synctest.Test(t, func(t *testing.T) {
+			hub, source := newTestHub(t, nil)
+			for index := range objectCount {
+				source.writePod(t, strconv.Itoa(index), "a", 25<<10)
+			}
+			slow := startClients(t, hub, request, 5, 900*time.Millisecond)
+			request.UserName = "other"
+			fast := startClients(t, hub, request, 1, 0)[0]
+			time.Sleep(10 * time.Second)
+			require.EqualValues(t, objectCount, fast.eventCount.Load())
+			time.Sleep(5 * time.Minute)
+			require.Equal(t, len(slow), countClients(slow, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount }))
+		})
+	}
+}
+
+func TestErrorWaitsForAStalledClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		transformer := &failingTransformer{}
+		hub.objectType.Transformer = transformer
+		watcher := hub.Watch(t.Context(), newRequest(t, "", 1))
+		synctest.Wait()
+		for index := range resultCapacity + 1 {
+			if synctest.Wait(); index == resultCapacity {
+				transformer.failureCount.Store(100)
+			}
+			source.writePod(t, strconv.Itoa(index), "a", 0)
+		}
+		time.Sleep(time.Minute)
+		require.Len(t, takeEvents(t, watcher, resultCapacity), resultCapacity)
+		require.Error(t, receiveError(t, watcher))
+	})
 }

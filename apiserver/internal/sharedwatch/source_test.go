@@ -41,6 +41,8 @@ type fakeSource struct {
 	written                chan struct{}
 	openCount, replayCount int
 	revisionError          error
+	// replayDelay precedes the first response of each replay.
+	replayDelay time.Duration
 	// isUnreachable blocks each ReadPage.
 	isUnreachable bool
 }
@@ -115,6 +117,10 @@ func (s *fakeSource) FollowChanges(ctx context.Context, _ storeclient.Range, rev
 
 func (s *fakeSource) ReplayChanges(ctx context.Context, _ storeclient.Range, revision int64, progressInterval time.Duration, isBulk bool) iter.Seq2[storeclient.Batch, error] {
 	s.withLock(func() { s.replayCount++ })
+	select {
+	case <-time.After(s.replayDelay):
+	case <-ctx.Done():
+	}
 	return s.readChanges(ctx, revision, progressInterval, isBulk)
 }
 

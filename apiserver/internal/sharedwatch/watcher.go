@@ -23,8 +23,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/util/flowcontrol"
@@ -58,8 +60,9 @@ const (
 	maxKeyLimit   = 500
 	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
 	maxSeatWait = 500 * time.Millisecond
-	// pageTimeout and replayIdleTimeout bound the time for which a reservation waits for the store.
-	pageTimeout, replayIdleTimeout = time.Minute, 2 * time.Second
+	// pageTimeout bounds the time for which a snapshot's reservation waits for the store. replayIdleTimeout does so for
+	// a replay while others wait, and doubles until the replay advances.
+	pageTimeout, replayIdleTimeout = time.Minute, 5 * time.Second
 	// replayTurnTime is the time after which a replay passes its reservation to a waiting watcher.
 	replayTurnTime = 30 * time.Second
 )
@@ -153,9 +156,7 @@ func (w *watcher) runStates() {
 		w.feed = nil
 	}
 	if err != nil && w.ctx.Err() == nil && w.hub.ctx.Err() == nil {
-		if !errors.Is(err, errEncoderMemory) {
-			klog.InfoS("A watch failed", "key", w.request.Keys.Start, "revision", w.revision, "err", err)
-		}
+		klog.InfoS("A watch failed", "key", w.request.Keys.Start, "revision", w.revision, "err", err)
 		_ = w.sendEvent(watch.Error, convertError(err))
 	}
 }
@@ -164,29 +165,37 @@ func (w *watcher) sendSnapshot() (state, error) {
 	ctx, keys := w.newHintedContext(), w.request.Keys
 	page, err := w.readPage(ctx, keys, 0, probeKeyLimit, storeclient.SmallReadBytes)
 	if err == nil && !page.HasMore {
-		err = w.sendPage(page)
+		_, err = w.sendPage(page, func() bool { return false })
 	} else if err == nil || errors.Is(err, storeclient.ErrTooLarge) {
 		err = w.sendPages(ctx, adaptKeyLimit(1, page))
 	}
 	if err == nil && w.request.MarksSnapshotEnd {
-		err = w.sendBookmark()
-	}
-	if err == nil && w.request.MarksSnapshotEnd {
-		err = w.reserveEncoderMemory()
+		err = w.sendBookmark(true)
 	}
 	if err != nil {
 		return stateEnded, err
 	}
 	flowcontrol.WatchInitialized(w.ctx)
-	return stateJoining, nil
+	return w.finishPrivateRead()
+}
+
+// finishPrivateRead ends the watch if its encoder's buffers do not fit, and its client is known to resume. The last
+// bookmark makes client-go do that at once: after an error it would back off, and after no event it would list again.
+func (w *watcher) finishPrivateRead() (state, error) {
+	w.reservation.Release()
+	isResumable := w.request.Predicate.AllowWatchBookmarks && w.request.SendsSnapshot == w.request.MarksSnapshotEnd
+	if !isResumable || w.reserveEncoderMemory(encoderFlow) {
+		return stateJoining, nil
+	}
+	return stateEnded, w.sendBookmark(false)
 }
 
 // sendPages takes a new snapshot once it has a reservation, so that the wait does not age its revision.
 func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
-	if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
-		return err
-	}
 	for keys, revision := w.request.Keys, int64(0); ; {
+		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
+			return err
+		}
 		maxBytes := 2 * storeclient.BulkReadBytes
 		if keyLimit == 1 {
 			maxBytes = math.MaxInt32
@@ -200,14 +209,16 @@ func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
 		} else if err != nil {
 			return err
 		}
-		hasMore := page.HasMore
-		if hasMore && len(page.Events) == 0 {
+		if page.HasMore && len(page.Events) == 0 {
 			return fmt.Errorf("the store returned an incomplete page without keys at %q", keys.Start)
-		} else if hasMore {
-			keys.Start, revision, keyLimit = string(page.Events[len(page.Events)-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
 		}
-		if err := w.sendPage(page); err != nil || !hasMore {
+		sentCount, err := w.sendPage(page, w.shouldYieldTurn)
+		if err != nil || !page.HasMore && sentCount == len(page.Events) {
 			return err
+		}
+		keys.Start, revision, keyLimit = string(page.Events[sentCount-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
+		if w.shouldYieldTurn() {
+			w.reservation.Release()
 		}
 	}
 }
@@ -230,12 +241,20 @@ func (w *watcher) readPage(ctx context.Context, keys storeclient.Range, revision
 	return w.hub.source.ReadPage(ctx, keys, revision, keyLimit, maxBytes)
 }
 
-func (w *watcher) sendPage(page storeclient.Batch) error {
+// sendPage calls shouldStop after each group. It returns the number of keys that it has handled.
+func (w *watcher) sendPage(page storeclient.Batch, shouldStop func() bool) (sentCount int, _ error) {
 	if page.Revision < w.revision {
-		return storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
+		return 0, storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
 	}
-	w.revision = page.Revision
-	return w.sendGroups(newChanges(w.ctx, w.hub.objectType, page.Events))
+	w.revision, w.blockedTurnTime = page.Revision, 0
+	for changes := newChanges(w.ctx, w.hub.objectType, page.Events); sentCount < len(changes) && !shouldStop(); {
+		group := changes[sentCount:][:countGroup(changes[sentCount:])]
+		if err := w.sendGroups(group); err != nil {
+			return 0, err
+		}
+		sentCount += len(group)
+	}
+	return sentCount, nil
 }
 
 func (w *watcher) joinFeed() (_ state, err error) {
@@ -259,51 +278,55 @@ func (w *watcher) joinFeed() (_ state, err error) {
 
 // replayChanges alternates between the two kinds of replay until it has reached the history.
 func (w *watcher) replayChanges() (state, error) {
-	for isBulk := false; !w.feed.hasHistory(w.revision); {
-		err := w.sendReplay(isBulk)
+	for isBulk, idleTimeout := false, replayIdleTimeout; !w.feed.hasHistory(w.revision); {
+		startRevision := w.revision
+		err := w.sendReplay(isBulk, idleTimeout)
+		if w.revision > startRevision {
+			idleTimeout = replayIdleTimeout
+		} else if isBulk {
+			idleTimeout *= 2
+		}
 		if isBulk = errors.Is(err, storeclient.ErrTooLarge); err != nil && !isBulk {
 			return stateEnded, err
 		}
 	}
-	// Only a client that takes bookmarks is known to resume, and one of initial events only after a marked end.
-	if w.request.Predicate.AllowWatchBookmarks && w.request.SendsSnapshot == w.request.MarksSnapshotEnd {
-		if err := w.reserveEncoderMemory(); err != nil {
-			return stateEnded, cmp.Or(w.sendBookmark(), err)
-		}
-	}
-	return stateJoining, nil
+	return w.finishPrivateRead()
 }
 
-// sendReplay returns at the start of the history, or if a bulk replay is idle or has had its turn.
-func (w *watcher) sendReplay(isBulk bool) error {
+// sendReplay returns at the start of the history, or if others wait for a bulk replay that is idle or has had its turn.
+func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
 	w.reservation.Release()
 	ctx, cancel := context.WithCancel(w.newHintedContext())
 	defer cancel()
-	idleTimer := time.AfterFunc(math.MaxInt64, cancel)
-	defer idleTimer.Stop()
+	// idleStartTime is nil while a response is being sent.
+	var idleStartTime atomic.Pointer[time.Time]
 	if isBulk {
 		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
 			return err
 		}
-		idleTimer.Reset(replayIdleTimeout)
+		go wait.UntilWithContext(ctx, func(context.Context) {
+			if since := idleStartTime.Load(); since != nil && time.Since(*since) >= idleTimeout && w.hub.budget.GetWaiterCount() > 0 {
+				cancel()
+			}
+		}, time.Second)
 	}
 	startTime := time.Now()
+	idleStartTime.Store(&startTime)
 	for batch, err := range w.hub.source.ReplayChanges(ctx, w.request.Keys, w.revision, replayProgressInterval, isBulk) {
 		if err != nil && ctx.Err() != nil {
 			return w.ctx.Err()
 		} else if err != nil {
 			return err
 		}
-		idleTimer.Stop()
+		idleStartTime.Store(nil)
+		w.blockedTurnTime = 0
 		if err := w.sendChanges(newChanges(w.ctx, w.hub.objectType, batch.Events), batch.Revision, w.pollBookmarkTimer()); err != nil {
 			return err
 		}
-		if w.feed.hasHistory(w.revision) || isBulk && time.Since(startTime) > replayTurnTime && w.hub.budget.GetWaiterCount() > 0 {
+		if w.feed.hasHistory(w.revision) || isBulk && (w.shouldYieldTurn() || time.Since(startTime) > replayTurnTime && w.hub.budget.GetWaiterCount() > 0) {
 			break
 		}
-		if isBulk {
-			idleTimer.Reset(replayIdleTimeout)
-		} else {
+		if idleStartTime.Store(new(time.Now())); !isBulk {
 			w.reservation.Release()
 		}
 	}
@@ -362,7 +385,7 @@ func (w *watcher) sendChanges(changes []*change, revision int64, isBookmarkDue b
 		return w.ctx.Err()
 	}
 	w.scheduleBookmark()
-	return w.sendBookmark()
+	return w.sendBookmark(false)
 }
 
 func (w *watcher) isReadingPrivately() bool {
@@ -391,10 +414,10 @@ func (w *watcher) pollBookmarkTimer() (isDue bool) {
 	}
 }
 
-func (w *watcher) sendBookmark() error {
+func (w *watcher) sendBookmark(endsSnapshot bool) error {
 	object := w.hub.objectType.NewObject()
 	err := storage.APIObjectVersioner{}.UpdateObject(object, uint64(w.revision))
-	if err == nil && w.state == stateListing {
+	if err == nil && endsSnapshot {
 		err = storage.AnnotateInitialEventsEndBookmark(object)
 	}
 	if err != nil {
