@@ -130,7 +130,7 @@ func (a *Authority) ListHosts(name string) ([]string, error) {
 // replaces a single file.
 func (a *Authority) IssueCertificate(subject Subject, validity time.Duration) error {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: subject.Name, Organization: []string{a.clusterName}, OrganizationalUnit: listUnits(subject.Unit)},
+		Subject:  pkix.Name{CommonName: subject.Name, Organization: []string{a.clusterName}, OrganizationalUnit: a.listUnits(subject)},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if len(subject.Hosts) > 0 {
@@ -147,6 +147,19 @@ func (a *Authority) IssueCertificate(subject Subject, validity time.Duration) er
 		return fmt.Errorf("issue the certificate %q: %w", subject.Name, err)
 	}
 	return nil
+}
+
+// listUnits gives a reader MetricsUnit too, so that v0.5.0, which does not know ReaderUnit, refuses it instead of letting it write.
+// v0.6.0 refuses that unit as well, so the renewal of a certificate that it has issued adds none.
+func (a *Authority) listUnits(subject Subject) []string {
+	if subject.Unit != ReaderUnit {
+		return []string{subject.Unit}
+	}
+	files := GetFiles(a.directory, subject.Name)
+	if pair, err := tls.LoadX509KeyPair(files.Certificate, files.Key); err == nil && !HasUnit(pair.Leaf, MetricsUnit) {
+		return []string{ReaderUnit}
+	}
+	return []string{ReaderUnit, MetricsUnit}
 }
 
 func (a *Authority) writeCertificate(files Files, validity time.Duration, template *x509.Certificate) error {

@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -37,13 +39,20 @@ func TestExpiredAuthorityIsRefused(t *testing.T) {
 	})
 }
 
-// v0.5.0 lets every certificate write that lacks MetricsUnit.
-func TestReaderCertificateHasTheUnitThatThePreviousReleaseRefuses(t *testing.T) {
+// v0.5.0 lets every certificate write that lacks MetricsUnit, and v0.6.0 refuses a reader that has it.
+func TestReaderCertificateHasTheUnitsThatEarlierReleasesNeed(t *testing.T) {
 	authority, err := OpenAuthority(t.TempDir(), "test")
 	require.NoError(t, err)
-	require.NoError(t, authority.IssueCertificate(Subject{Name: "reader", Unit: ReaderUnit}, time.Hour))
-	pair, err := loadPairFromBundle(GetFiles(authority.directory, "reader"))
-	require.NoError(t, err)
-	require.ElementsMatch(t, []string{ReaderUnit, MetricsUnit}, pair.Leaf.Subject.OrganizationalUnit)
-	require.NoError(t, AuthorizeClient(pair.Leaf))
+	files := GetFiles(authority.directory, "reader")
+	requireIssuedUnits := func(expected ...string) {
+		require.NoError(t, authority.IssueCertificate(Subject{Name: "reader", Unit: ReaderUnit}, time.Hour))
+		pair, err := loadPairFromBundle(files)
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, pair.Leaf.Subject.OrganizationalUnit)
+		require.NoError(t, AuthorizeClient(pair.Leaf))
+	}
+	requireIssuedUnits(ReaderUnit, MetricsUnit)
+	requireIssuedUnits(ReaderUnit, MetricsUnit)
+	require.NoError(t, authority.writeCertificate(files, time.Hour, &x509.Certificate{Subject: pkix.Name{OrganizationalUnit: []string{ReaderUnit}}}))
+	requireIssuedUnits(ReaderUnit)
 }

@@ -21,15 +21,6 @@ func AuthorizeClient(certificate *x509.Certificate) error {
 	return nil
 }
 
-// listUnits returns the units of a certificate for unit. A reader also has MetricsUnit, so that v0.5.0, which
-// does not know ReaderUnit, refuses it instead of letting it write.
-func listUnits(unit string) []string {
-	if unit == ReaderUnit {
-		return []string{ReaderUnit, MetricsUnit}
-	}
-	return []string{unit}
-}
-
 // HasUnit reports whether certificate has the organizational unit.
 func HasUnit(certificate *x509.Certificate, unit string) bool {
 	return slices.Contains(certificate.Subject.OrganizationalUnit, unit)
