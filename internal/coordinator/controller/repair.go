@@ -101,6 +101,8 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalogstate.
 			case shard.IsReconfiguring():
 			case node.IsDraining || !node.HasRole(monitor.GetHostRole(shard.ID)):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDrain})
+			case isBetweenVoterCounts(shard):
+				// Its zones are uneven only until the next step, so they must not justify a worse placement.
 			case state.Settings.IsBalancerEnabled && c.Nodes.GetFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
 				departures = append(departures, departure{shard, replica.ID, placement.CauseCrashLoop})
 			}
@@ -152,7 +154,7 @@ func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) boo
 		return false
 	}
 	if !node.IsDraining {
-		return d.cause == placement.CauseDeadNode && !placement.IsVoterCount(len(voters))
+		return d.cause == placement.CauseDeadNode && isBetweenVoterCounts(d.shard)
 	}
 	return c.Nodes.IsDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
 		status := c.Groups.ObserveShard(d.shard.ID).FindReplica(voter)
@@ -168,6 +170,11 @@ func getRepairLimit(state *cluster.State) int {
 // canShrink reports whether a drain may remove a replica of the group if no spare node can take it.
 func canShrink(shard cluster.Shard) bool {
 	return shard.ID == domain.CatalogShard && len(shard.ListVoters()) > cluster.MinRedundantCount
+}
+
+// isBetweenVoterCounts reports whether shard is the catalog's group, at a size from which placement.PlanVoters grows or shrinks it.
+func isBetweenVoterCounts(shard cluster.Shard) bool {
+	return canShrink(shard) && !placement.IsVoterCount(len(shard.ListVoters()))
 }
 
 // selectSpareNode returns the node for the replica's successor, or zero if there is none.

@@ -158,6 +158,10 @@ func TestStatusDoesNotTakeADistantFollowerForALaggingOne(t *testing.T) {
 	require.NoError(t, checkDistantFollowerIsCurrent(t, time.Second))
 }
 
+func TestStatusNamesTheRoundTripOfAFollowerThatItCannotProbe(t *testing.T) {
+	require.ErrorContains(t, checkDistantFollowerIsCurrent(t, 2*time.Second), "whose round trip exceeds 1.5s")
+}
+
 func TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne(t *testing.T) {
 	knownissue.ExpectFailure(t, checkDistantFollowerIsCurrent(t, 2*time.Second), "lagging replica")
 }

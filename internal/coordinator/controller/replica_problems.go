@@ -30,6 +30,8 @@ func (c *replicaController) DescribeReplicaProblem(state *cluster.State, shard c
 		return fmt.Sprintf("is building a new replica on node %d", node)
 	case !status.IsActive:
 		return fmt.Sprintf("does not hear from its replica on node %d", node)
+	case !status.IsCaughtUp && c.Loop.GetPath(node).RoundTrip > monitor.MaxFollowerRoundTrip:
+		return fmt.Sprintf("may have a lagging replica on node %d, whose round trip exceeds %v; repair that node's network, or drain it", node, monitor.MaxFollowerRoundTrip)
 	case !status.IsCaughtUp:
 		return fmt.Sprintf("has a lagging replica on node %d; stop none of its other nodes until that has caught up", node)
 	}

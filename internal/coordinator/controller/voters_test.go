@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,5 +79,20 @@ func TestStatusAllowsNoStopBeforeTheCatalogHasGrown(t *testing.T) {
 	c.startNewNode(cluster.RoleCoordinator, "zone-1")
 	c.waitUntil("the spares have registered", func() bool { return len(c.GetStatus().Nodes) == len(c.options.Nodes) })
 	c.waitUntilHealthy()
+	c.requireZoneTolerantVoters(5)
+}
+
+func TestGrowthKeepsTheZoneOfACoordinatorThatHasCrashed(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	const crashed = 3 // The only coordinator of zone-0.
+	c.waitUntil("the node is in a crash loop", func() bool {
+		c.stopNode(crashed)
+		c.startNode(crashed)
+		c.RunFor(3 * time.Second)
+		return c.getState().FindNode(crashed).Failures.Penalty.GetLevel() >= 3
+	})
+	c.startNewNode(cluster.RoleCoordinator, "zone-1")
+	c.startNewNode(cluster.RoleCoordinator, "zone-2")
+	c.RunFor(deadNodeTimeout)
 	c.requireZoneTolerantVoters(5)
 }

@@ -14,8 +14,8 @@ const (
 	// bounds the stall if that follower must complete the quorum or take over.
 	maxReplicaLag       = 300 * time.Millisecond
 	appliedPollInterval = 50 * time.Millisecond
-	// maxFollowerRoundTrip is the longest round trip to a follower for which a probe allows.
-	maxFollowerRoundTrip = 1500 * time.Millisecond
+	// MaxFollowerRoundTrip is the longest round trip to a follower for which a probe allows.
+	MaxFollowerRoundTrip = 1500 * time.Millisecond
 )
 
 // markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
@@ -23,7 +23,7 @@ const (
 func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard domain.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
 	var followerRoundTrip time.Duration
 	for _, replica := range group.Replicas {
-		if path := m.Loop.GetPath(replica.ID.GetNode()); replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
+		if path := m.Loop.GetPath(replica.ID.GetNode()); replica.IsActive && path.RoundTrip <= MaxFollowerRoundTrip {
 			followerRoundTrip = max(followerRoundTrip, path.RoundTrip)
 		}
 	}
