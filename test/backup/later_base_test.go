@@ -94,3 +94,18 @@ func TestPromotionReadsALogWhoseLastSegmentsWereWrittenAgain(t *testing.T) {
 	standby.requirePromotion(t, log.location)
 	require.Equal(t, log.state, standby.readState(t, 0))
 }
+
+func TestPromotionContinuesAfterAFollowerHasCrossedAGap(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	log.putValue(secretKey, "in the gap")
+	end := log.startChain()
+	promotion := standby.startProxiedCommand(t, &interruption{isPause: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.ReadClock }},
+		"restore", log.location, "--promote")
+	promotion.waitForInterruption(t)
+	standby.startSubcommand(t, "restore", log.location, "--follow")
+	standby.waitForStandby(t, end)
+	promotion.resume()
+	require.Zero(t, promotion.WaitForExit(t))
+	require.Equal(t, log.state, standby.readState(t, 0))
+}

@@ -23,6 +23,9 @@ const (
 	followerTimeout = 10 * time.Second
 )
 
+// errOvertaken means that a promotion must start again at the catalog's Stored.
+var errOvertaken = errors.New("another command has advanced the standby meanwhile; repeat the command")
+
 // loadRequiredError means that only loadCluster can bring the standby to the end of the archive.
 type loadRequiredError struct{ error }
 
@@ -40,6 +43,11 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 	const maxLoadCount = 4
 	for loadCount := 0; ; loadCount++ {
 		position, err := promoteCluster(ctx, options, c)
+		if errors.Is(err, errOvertaken) && loadCount < maxLoadCount {
+			if err = c.Refresh(ctx); err == nil {
+				continue
+			}
+		}
 		if _, needsLoad := errors.AsType[loadRequiredError](err); !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
 			return archive.Point{ArchivePosition: position}, err
 		}
@@ -147,6 +155,8 @@ func (r *replayer) explainReplayFailure(ctx context.Context, err error) error {
 	hasLaterBase, listErr := r.canLoadLaterBase(ctx, err)
 	if hasLaterBase {
 		return loadRequiredError{err}
+	} else if r.record.Stored.Sequence > r.position.Sequence && (archive.IsDamage(err) || errors.Is(err, archive.ErrGap)) {
+		return errOvertaken
 	}
 	return fmt.Errorf("%w\nThe standby has %v. To promote that state, omit the LOCATION", errors.Join(err, listErr), r.position)
 }
