@@ -1,6 +1,6 @@
 # N731: a resumed watch repeats the same read forever, with status 200 and no event
 
-**Found by** a model tester of the API tier's fixes, at 53612f21. **State:** open. A fix of E24 introduced it.
+**Found by** a model tester of the API tier's fixes, at 53612f21. **State:** fixed. A fix of E24 introduced it.
 
 - **Promise:** P3, P8, LW5. A watch whose store is healthy delivers its events or an error.
 - **With a selector, without a fault** (`hinted-replay-never-advances.py`): update 8 ConfigMaps of 100 KB 5,000 times in all, create one of 100 KB with `app=web`, and resume 20 watches
@@ -10,3 +10,5 @@
 - **Cause:** in `sharedwatch/watcher.go`, a small replay ends at a response above 64 KiB. The bulk replay starts again at the same revision, and `replayIdleTimeout` cancels it after 2 s
   without a complete response. A gateway reports no progress during the first minute of a replay. So if the scan up to that response, or its transfer, takes over 2 s, the two kinds
   alternate forever. Each attempt repeats the scan or the transfer, which slows the others.
+- **Fix:** A bulk replay is canceled only while others wait, after 5 s, and that time doubles until it advances.
+- **Test:** `TestReplayWithASlowFirstResponseFinishes`.

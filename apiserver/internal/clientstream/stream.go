@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"k8s.io/apiserver/pkg/endpoints/request"
 	"k8s.io/apiserver/pkg/endpoints/responsewriter"
 )
@@ -22,6 +23,10 @@ import (
 const (
 	// chunkBytes is the unit in which a client's progress is observed.
 	chunkBytes = 32 << 10
+	// maxUnsentBytes makes a write follow the client. By default it blocks until megabytes of the socket's buffer are free.
+	maxUnsentBytes = 128 << 10
+	// minBlockedTime tells a write that has waited for the client from one that has filled a buffer.
+	minBlockedTime = 250 * time.Millisecond
 	// resetTimeout is the time for which the reset of an HTTP/2 stream may wait for its connection.
 	resetTimeout = time.Second
 )
@@ -35,6 +40,7 @@ type Stream struct {
 	startTime       time.Time
 	// writeStartOffset is the time from startTime to the start of the current write, or 0 without one.
 	writeStartOffset atomic.Int64
+	hasResumed       atomic.Bool
 	flushHandler     atomic.Pointer[func()]
 
 	// mutex orders Abort before the closing of finished, after which the ResponseWriter is invalid.
@@ -71,6 +77,16 @@ func (s *Stream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 
 func (s *Stream) startWrite() { s.writeStartOffset.Store(max(int64(time.Since(s.startTime)), 1)) }
 
+func (s *Stream) finishWrite() {
+	if s.GetBlockedTime() >= minBlockedTime {
+		s.hasResumed.Store(true)
+	}
+	s.writeStartOffset.Store(0)
+}
+
+// HasResumed reports whether a blocked write has ever continued, which shows that the client reads.
+func (s *Stream) HasResumed() bool { return s.hasResumed.Load() }
+
 func (s *Stream) Write(content []byte) (int, error) { return s.writeChunks(s.ResponseWriter, content) }
 
 func (s *Stream) writeChunks(writer io.Writer, content []byte) (totalBytes int, _ error) {
@@ -81,6 +97,7 @@ func (s *Stream) writeChunks(writer io.Writer, content []byte) (totalBytes int, 
 		if totalBytes += byteCount; err != nil {
 			return totalBytes, err
 		}
+		s.finishWrite()
 	}
 	return totalBytes, nil
 }
@@ -89,7 +106,7 @@ func (s *Stream) writeChunks(writer io.Writer, content []byte) (totalBytes int, 
 func (s *Stream) Flush() {
 	s.startWrite()
 	_ = http.NewResponseController(s.ResponseWriter).Flush() // The next write reports the failure.
-	s.writeStartOffset.Store(0)
+	s.finishWrite()
 	s.reportFlush()
 }
 
@@ -171,6 +188,14 @@ func (l *Listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
+	}
+	if socket, isTCP := accepted.(*net.TCPConn); isTCP {
+		// Either call fails only for a connection that is already closed.
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			})
+		}
 	}
 	c := &connection{Conn: accepted, listener: l, addresses: addressPair{accepted.LocalAddr().String(), accepted.RemoteAddr().String()}}
 	l.connections.Store(c.addresses, c)

@@ -26,9 +26,10 @@ const (
 
 	stallCheckInterval = 250 * time.Millisecond
 	// A client that reads nothing is aborted after stallTimeout if any watcher waits for memory. It is aborted after
-	// overloadStallTimeout if overloadWaiterCount do, or if the budget has no room for its events.
-	stallTimeout, overloadStallTimeout = 5 * time.Second, time.Second
-	overloadWaiterCount                = 64
+	// overloadStallTimeout if overloadWaiterCount do, or if the budget has no room for its events. One that has shown that
+	// it reads has readerStallTimeout in each case, since its receive window may open in large steps.
+	stallTimeout, overloadStallTimeout, readerStallTimeout = 10 * time.Second, 3 * time.Second, 30 * time.Second
+	overloadWaiterCount                                    = 64
 	// maxBlockedTurnTime is the time for which a client may block one response of the store before it yields its turn.
 	maxBlockedTurnTime = time.Second
 
@@ -46,6 +47,7 @@ var decoratedResources = sets.New(schema.GroupResource{Resource: "services"}, sc
 type Client interface {
 	SetFlushHandler(handle func())
 	GetBlockedTime() time.Duration
+	HasResumed() bool
 	Abort()
 	GetFinished() <-chan struct{}
 }
@@ -193,7 +195,7 @@ func (w *watcher) waitForClient(results chan<- watch.Event, event watch.Event, f
 			blockedTime = w.request.Client.GetBlockedTime()
 		}
 		w.blockedTurnTime += min(blockedTime, stallCheckInterval)
-		if blockedTime >= overloadStallTimeout {
+		if blockedTime >= maxBlockedTurnTime {
 			flowcontrol.WatchInitialized(w.ctx)
 		}
 		if w.shouldAbort(blockedTime) {
@@ -210,10 +212,16 @@ func (w *watcher) shouldAbort(blockedTime time.Duration) bool {
 	isReserved := w.reservation.IsHeld() || w.groupBytes == 0 || w.feed.hasHistory(w.revision) ||
 		w.reservation.TryAcquire(slowClientFlow, w.groupBytes)
 	waiterCount := w.hub.budget.GetWaiterCount()
-	if !isReserved || waiterCount >= overloadWaiterCount {
+	switch {
+	case isReserved && waiterCount == 0:
+		return false
+	case w.request.Client != nil && w.request.Client.HasResumed():
+		return blockedTime >= readerStallTimeout
+	case !isReserved || waiterCount >= overloadWaiterCount:
 		return blockedTime >= overloadStallTimeout
+	default:
+		return blockedTime >= stallTimeout
 	}
-	return waiterCount > 0 && blockedTime >= stallTimeout
 }
 
 // finishDelivery keeps the reservations until the handler has dropped its events, which a stalled client would prevent.

@@ -28,6 +28,7 @@ type fakeClient struct {
 const stalledWriteTime = 1000 * time.Hour
 
 func (c *fakeClient) SetFlushHandler(handle func()) { c.handleFlush = handle }
+func (c *fakeClient) HasResumed() bool              { return c.eventCount.Load() > 0 }
 func (c *fakeClient) Abort()                        { close(c.aborted) }
 func (c *fakeClient) GetFinished() <-chan struct{}  { return c.finished }
 func (c *fakeClient) Signal()                       { c.isSeatReleased.Store(true) }
@@ -129,7 +130,7 @@ func TestPrivateReadsStayWithinTheBudget(t *testing.T) {
 				}
 
 				readers := startClients(t, hub, request, 10, time.Millisecond)
-				time.Sleep(5 * time.Minute)
+				time.Sleep(2 * clientCount * stallTimeout)
 				for _, c := range readers {
 					require.EqualValues(t, totalBytes/objectBytes, c.eventCount.Load())
 					require.True(t, c.isSynced.Load())
@@ -157,7 +158,10 @@ func TestInformersOfATypeDoNotDelayItsSelectiveWatches(t *testing.T) {
 func TestSnapshotOfAnUnreachableShardHoldsNoSeatOrMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub, source := newTestHub(t, nil)
-		source.isUnreachable = true
+		for index := range 2 * probeKeyLimit {
+			source.writePod(t, strconv.Itoa(index), "a", 0)
+		}
+		source.unreachableKey = "z"
 		clients := startClients(t, hub, newSnapshotRequest(t, ""), 100, 0)
 		time.Sleep(2 * maxSeatWait)
 		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.isSeatReleased.Load() }))
@@ -188,7 +192,7 @@ func TestStalledFollowersAreEndedOnlyBeyondTheBudget(t *testing.T) {
 func TestReplayWithASlowFirstResponseFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub, source := newTestHub(t, nil)
-		source.replayDelay = 3 * replayIdleTimeout
+		source.replayDelay = 3 * storeIdleTimeout
 		source.writePod(t, "x", "a", 100<<10)
 		clients := startClients(t, hub, newRequest(t, "", 1), 10, 0)
 		time.Sleep(5 * time.Minute)
@@ -231,5 +235,36 @@ func TestErrorWaitsForAStalledClient(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Len(t, takeEvents(t, watcher, resultCapacity), resultCapacity)
 		require.Error(t, receiveError(t, watcher))
+	})
+}
+
+func TestSnapshotsWhoseShardFailsYieldTheirTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range 100 {
+			source.writePod(t, strconv.Itoa(index), "a", 25<<10)
+		}
+		request := newSnapshotRequest(t, "")
+		startClients(t, hub, request, 10, time.Millisecond)
+		source.withLock(func() { source.unreachableKey = "z" })
+		request.Keys.End, request.UserName = "y", "other"
+		healthy := startClients(t, hub, request, 1, 0)[0]
+		time.Sleep(3 * storeIdleTimeout)
+		require.True(t, healthy.isSynced.Load())
+	})
+}
+
+func TestClientThatReadsIsNotAbortedInAnOverload(t *testing.T) {
+	const objectCount = 10
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range objectCount {
+			source.writePod(t, strconv.Itoa(index), "a", 10<<10)
+		}
+		early := startClients(t, hub, newSnapshotRequest(t, ""), 1, 2*overloadStallTimeout)
+		time.Sleep(3 * overloadStallTimeout)
+		clients := append(startClients(t, hub, newSnapshotRequest(t, ""), 2*overloadWaiterCount, 2*time.Second), early...)
+		time.Sleep(30 * time.Minute)
+		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount }))
 	})
 }

@@ -28,6 +28,7 @@ import (
 // Source is the store. storeclient.Reader documents its sequences.
 type Source interface {
 	ReadPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error)
+	WaitForRange(ctx context.Context, keys storeclient.Range) error
 	FollowChanges(ctx context.Context, keys storeclient.Range, revision int64) iter.Seq2[storeclient.Batch, error]
 	ReplayChanges(ctx context.Context, keys storeclient.Range, revision int64, progressInterval time.Duration, isBulk bool) iter.Seq2[storeclient.Batch, error]
 	GetCurrentResourceVersion(ctx context.Context) (uint64, error)

@@ -43,8 +43,8 @@ type fakeSource struct {
 	revisionError          error
 	// replayDelay precedes the first response of each replay.
 	replayDelay time.Duration
-	// isUnreachable blocks each ReadPage.
-	isUnreachable bool
+	// unreachableKey, unless it is empty, blocks each read that needs the keys from it on.
+	unreachableKey string
 }
 
 func newTestHub(t *testing.T, draining <-chan struct{}) (*Hub, *fakeSource) {
@@ -89,18 +89,20 @@ func (s *fakeSource) GetCurrentResourceVersion(context.Context) (revision uint64
 }
 
 func (s *fakeSource) ReadPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
-	page, values, isUnreachable := storeclient.Batch{}, map[string]*mvccpb.KeyValue{}, false
+	page, values := storeclient.Batch{}, map[string]*mvccpb.KeyValue{}
 	s.withLock(func() {
-		page.Revision, isUnreachable = cmp.Or(revision, s.getRevision()), s.isUnreachable
+		page.Revision = cmp.Or(revision, s.getRevision())
 		for _, event := range s.events[:page.Revision-1] {
 			if values[string(event.Kv.Key)] = event.Kv; event.Type == mvccpb.DELETE || string(event.Kv.Key) < keys.Start {
 				delete(values, string(event.Kv.Key))
 			}
 		}
 	})
-	if isUnreachable {
-		<-ctx.Done()
-		return page, ctx.Err()
+	if names := slices.Sorted(maps.Keys(values)); len(names) > keyLimit {
+		keys.End = names[keyLimit]
+	}
+	if err := s.WaitForRange(ctx, keys); err != nil {
+		return page, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(values))[:min(keyLimit, len(values))] {
 		page.Events = append(page.Events, &mvccpb.Event{Kv: values[name]})
@@ -109,6 +111,15 @@ func (s *fakeSource) ReadPage(ctx context.Context, keys storeclient.Range, revis
 		return storeclient.Batch{}, storeclient.ErrTooLarge
 	}
 	return page, nil
+}
+
+func (s *fakeSource) WaitForRange(ctx context.Context, keys storeclient.Range) error {
+	isUnreachable := false
+	s.withLock(func() { isUnreachable = s.unreachableKey != "" && keys.End > s.unreachableKey })
+	if isUnreachable {
+		<-ctx.Done()
+	}
+	return ctx.Err()
 }
 
 func (s *fakeSource) FollowChanges(ctx context.Context, _ storeclient.Range, revision int64) iter.Seq2[storeclient.Batch, error] {

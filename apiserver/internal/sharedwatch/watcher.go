@@ -14,19 +14,15 @@ package sharedwatch
 //   - watcher.revision never decreases, and every bookmark carries it.
 //
 // In all states, the watcher sends one group of changes and waits until the client has read it (delivery.go). It holds
-// a private read above storeclient.SmallReadBytes only with a reservation, and needs none to wait for an unreachable shard.
+// a private read above storeclient.SmallReadBytes only with a reservation (private_read.go), and needs none to wait for an unreachable shard.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/util/flowcontrol"
@@ -52,19 +48,7 @@ const (
 	// drainBookmarkInterval is well below historyRetention.
 	drainBookmarkInterval = 2 * time.Second
 	// finalBookmarkLeadTime is the time between the last bookmark and the deadline of the watch.
-	finalBookmarkLeadTime  = 2 * time.Second
-	replayProgressInterval = time.Second
-
-	// probeKeyLimit is the length of the first page of a snapshot, which needs no reservation.
-	probeKeyLimit = 4
-	maxKeyLimit   = 500
-	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
-	maxSeatWait = 500 * time.Millisecond
-	// pageTimeout bounds the time for which a snapshot's reservation waits for the store. replayIdleTimeout does so for
-	// a replay while others wait, and doubles until the replay advances.
-	pageTimeout, replayIdleTimeout = time.Minute, 5 * time.Second
-	// replayTurnTime is the time after which a replay passes its reservation to a waiting watcher.
-	replayTurnTime = 30 * time.Second
+	finalBookmarkLeadTime = 2 * time.Second
 )
 
 // Request describes a watch.
@@ -190,73 +174,6 @@ func (w *watcher) finishPrivateRead() (state, error) {
 	return stateEnded, w.sendBookmark(false)
 }
 
-// sendPages takes a new snapshot once it has a reservation, so that the wait does not age its revision.
-func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
-	for keys, revision := w.request.Keys, int64(0); ; {
-		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
-			return err
-		}
-		maxBytes := 2 * storeclient.BulkReadBytes
-		if keyLimit == 1 {
-			maxBytes = math.MaxInt32
-		}
-		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := w.readPage(pageContext, keys, revision, keyLimit, maxBytes)
-		cancel()
-		if errors.Is(err, storeclient.ErrTooLarge) && keyLimit > 1 {
-			keyLimit = max(keyLimit/4, 1)
-			continue
-		} else if err != nil {
-			return err
-		}
-		if page.HasMore && len(page.Events) == 0 {
-			return fmt.Errorf("the store returned an incomplete page without keys at %q", keys.Start)
-		}
-		sentCount, err := w.sendPage(page, w.shouldYieldTurn)
-		if err != nil || !page.HasMore && sentCount == len(page.Events) {
-			return err
-		}
-		keys.Start, revision, keyLimit = string(page.Events[sentCount-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
-		if w.shouldYieldTurn() {
-			w.reservation.Release()
-		}
-	}
-}
-
-// adaptKeyLimit returns the length of a page of about storeclient.BulkReadBytes. It prefers keyLimit, because a gateway
-// reads the next page ahead.
-func adaptKeyLimit(keyLimit int, page storeclient.Batch) int {
-	if len(page.Events) == 0 {
-		return keyLimit
-	}
-	fittingLimit := min(max(storeclient.BulkReadBytes*len(page.Events)/page.GetByteCount(), 1), maxKeyLimit)
-	if 2*keyLimit > fittingLimit && 2*keyLimit < 3*fittingLimit {
-		return keyLimit
-	}
-	return fittingLimit
-}
-
-func (w *watcher) readPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
-	defer time.AfterFunc(maxSeatWait, func() { flowcontrol.WatchInitialized(w.ctx) }).Stop()
-	return w.hub.source.ReadPage(ctx, keys, revision, keyLimit, maxBytes)
-}
-
-// sendPage calls shouldStop after each group. It returns the number of keys that it has handled.
-func (w *watcher) sendPage(page storeclient.Batch, shouldStop func() bool) (sentCount int, _ error) {
-	if page.Revision < w.revision {
-		return 0, storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
-	}
-	w.revision, w.blockedTurnTime = page.Revision, 0
-	for changes := newChanges(w.ctx, w.hub.objectType, page.Events); sentCount < len(changes) && !shouldStop(); {
-		group := changes[sentCount:][:countGroup(changes[sentCount:])]
-		if err := w.sendGroups(group); err != nil {
-			return 0, err
-		}
-		sentCount += len(group)
-	}
-	return sentCount, nil
-}
-
 func (w *watcher) joinFeed() (_ state, err error) {
 	if w.feed == nil {
 		if w.feed, err = w.hub.acquireFeed(w.ctx, w.request.Keys, w.revision); err != nil {
@@ -278,11 +195,11 @@ func (w *watcher) joinFeed() (_ state, err error) {
 
 // replayChanges alternates between the two kinds of replay until it has reached the history.
 func (w *watcher) replayChanges() (state, error) {
-	for isBulk, idleTimeout := false, replayIdleTimeout; !w.feed.hasHistory(w.revision); {
+	for isBulk, idleTimeout := false, storeIdleTimeout; !w.feed.hasHistory(w.revision); {
 		startRevision := w.revision
 		err := w.sendReplay(isBulk, idleTimeout)
 		if w.revision > startRevision {
-			idleTimeout = replayIdleTimeout
+			idleTimeout = storeIdleTimeout
 		} else if isBulk {
 			idleTimeout *= 2
 		}
@@ -291,46 +208,6 @@ func (w *watcher) replayChanges() (state, error) {
 		}
 	}
 	return w.finishPrivateRead()
-}
-
-// sendReplay returns at the start of the history, or if others wait for a bulk replay that is idle or has had its turn.
-func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
-	w.reservation.Release()
-	ctx, cancel := context.WithCancel(w.newHintedContext())
-	defer cancel()
-	// idleStartTime is nil while a response is being sent.
-	var idleStartTime atomic.Pointer[time.Time]
-	if isBulk {
-		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
-			return err
-		}
-		go wait.UntilWithContext(ctx, func(context.Context) {
-			if since := idleStartTime.Load(); since != nil && time.Since(*since) >= idleTimeout && w.hub.budget.GetWaiterCount() > 0 {
-				cancel()
-			}
-		}, time.Second)
-	}
-	startTime := time.Now()
-	idleStartTime.Store(&startTime)
-	for batch, err := range w.hub.source.ReplayChanges(ctx, w.request.Keys, w.revision, replayProgressInterval, isBulk) {
-		if err != nil && ctx.Err() != nil {
-			return w.ctx.Err()
-		} else if err != nil {
-			return err
-		}
-		idleStartTime.Store(nil)
-		w.blockedTurnTime = 0
-		if err := w.sendChanges(newChanges(w.ctx, w.hub.objectType, batch.Events), batch.Revision, w.pollBookmarkTimer()); err != nil {
-			return err
-		}
-		if w.feed.hasHistory(w.revision) || isBulk && (w.shouldYieldTurn() || time.Since(startTime) > replayTurnTime && w.hub.budget.GetWaiterCount() > 0) {
-			break
-		}
-		if idleStartTime.Store(new(time.Now())); !isBulk {
-			w.reservation.Release()
-		}
-	}
-	return nil
 }
 
 func (w *watcher) followFeed() (state, error) {
@@ -367,11 +244,6 @@ func (w *watcher) followFeed() (state, error) {
 		w.feed, w.subscription = nil, nil
 		return stateJoining, nil
 	}
-}
-
-// newHintedContext returns the context of a private read, which needs only the selected objects.
-func (w *watcher) newHintedContext() context.Context {
-	return storeclient.WithHint(w.ctx, selector.NewHint(w.hub.objectType, w.request.Predicate))
 }
 
 // sendChanges advances the watcher to revision. changes must have all selected changes up to it.

@@ -146,6 +146,12 @@ func (r *Reader) ReadPage(ctx context.Context, keys Range, revision int64, keyLi
 	return page, nil
 }
 
+// WaitForRange returns once all shards of the range have answered. A page with a hint may need only the first ones.
+func (r *Reader) WaitForRange(ctx context.Context, keys Range) error {
+	_, err := r.clients.smallPages.Get(ctx, keys.Start, clientv3.WithRange(keys.End), clientv3.WithCountOnly())
+	return err
+}
+
 // convertSizeError recognizes the error that gRPC returns before it has received the body of a message.
 func convertSizeError(err error) error {
 	if status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "received message larger than max") {

@@ -1,0 +1,181 @@
+package sharedwatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"k8s.io/apiserver/pkg/storage"
+	"k8s.io/apiserver/pkg/util/flowcontrol"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/selector"
+	"github.com/rovana-cloud/kshard/apiserver/internal/storeclient"
+)
+
+const (
+	replayProgressInterval = time.Second
+
+	// probeKeyLimit is the length of the first page of a snapshot, which needs no reservation.
+	probeKeyLimit = 4
+	maxKeyLimit   = 500
+	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
+	maxSeatWait = 500 * time.Millisecond
+	// storeIdleTimeout bounds the time for which a reservation waits for the store while others wait for memory. It
+	// doubles until the read advances.
+	storeIdleTimeout = 5 * time.Second
+	// replayTurnTime is the time after which a replay passes its reservation to a waiting watcher.
+	replayTurnTime = 30 * time.Second
+)
+
+// sendPages takes a new snapshot once it has a reservation, so that the wait does not age its revision.
+func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
+	for keys, revision, idleTimeout := w.request.Keys, int64(0), storeIdleTimeout; ; {
+		if err := w.reservePageMemory(keys); err != nil {
+			return err
+		}
+		maxBytes := 2 * storeclient.BulkReadBytes
+		if keyLimit == 1 {
+			maxBytes = math.MaxInt32
+		}
+		pageContext, cancel := context.WithCancel(ctx)
+		stopTimer := w.cancelWhenIdle(cancel, idleTimeout)
+		page, err := w.readPage(pageContext, keys, revision, keyLimit, maxBytes)
+		wasIdle := pageContext.Err() != nil && ctx.Err() == nil
+		stopTimer()
+		cancel()
+		if err != nil && wasIdle {
+			w.reservation.Release()
+			idleTimeout *= 2
+			continue
+		} else if errors.Is(err, storeclient.ErrTooLarge) && keyLimit > 1 {
+			keyLimit = max(keyLimit/4, 1)
+			continue
+		} else if err != nil {
+			return err
+		}
+		if page.HasMore && len(page.Events) == 0 {
+			return fmt.Errorf("the store returned an incomplete page without keys at %q", keys.Start)
+		}
+		sentCount, err := w.sendPage(page, w.shouldYieldTurn)
+		if err != nil || !page.HasMore && sentCount == len(page.Events) {
+			return err
+		}
+		keys.Start, revision, keyLimit = string(page.Events[sentCount-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
+		if idleTimeout = storeIdleTimeout; w.shouldYieldTurn() {
+			w.reservation.Release()
+		}
+	}
+}
+
+// reservePageMemory joins the queue for memory only while all shards of keys answer.
+func (w *watcher) reservePageMemory(keys storeclient.Range) error {
+	if w.reservation.IsHeld() {
+		return nil
+	}
+	stopTimer := w.startSeatTimer()
+	err := w.hub.source.WaitForRange(w.ctx, keys)
+	if stopTimer(); err != nil {
+		return err
+	}
+	return w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes)
+}
+
+// cancelWhenIdle calls cancel once idleTimeout has passed and another watcher waits for memory.
+func (w *watcher) cancelWhenIdle(cancel context.CancelFunc, idleTimeout time.Duration) (stopTimer func()) {
+	ctx, stopTimer := context.WithCancel(w.ctx)
+	go func() {
+		for delay := idleTimeout; ; delay = time.Second {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+				return
+			}
+			if w.hub.budget.GetWaiterCount() > 0 {
+				cancel()
+			}
+		}
+	}()
+	return stopTimer
+}
+
+func (w *watcher) startSeatTimer() (stopTimer func() bool) {
+	return time.AfterFunc(maxSeatWait, func() { flowcontrol.WatchInitialized(w.ctx) }).Stop
+}
+
+// adaptKeyLimit returns the length of a page of about storeclient.BulkReadBytes. It prefers keyLimit, because a gateway
+// reads the next page ahead.
+func adaptKeyLimit(keyLimit int, page storeclient.Batch) int {
+	if len(page.Events) == 0 {
+		return keyLimit
+	}
+	fittingLimit := min(max(storeclient.BulkReadBytes*len(page.Events)/page.GetByteCount(), 1), maxKeyLimit)
+	if 2*keyLimit > fittingLimit && 2*keyLimit < 3*fittingLimit {
+		return keyLimit
+	}
+	return fittingLimit
+}
+
+func (w *watcher) readPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
+	defer w.startSeatTimer()()
+	return w.hub.source.ReadPage(ctx, keys, revision, keyLimit, maxBytes)
+}
+
+// sendPage calls shouldStop after each group. It returns the number of keys that it has handled.
+func (w *watcher) sendPage(page storeclient.Batch, shouldStop func() bool) (sentCount int, _ error) {
+	if page.Revision < w.revision {
+		return 0, storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
+	}
+	w.revision, w.blockedTurnTime = page.Revision, 0
+	for changes := newChanges(w.ctx, w.hub.objectType, page.Events); sentCount < len(changes) && !shouldStop(); {
+		group := changes[sentCount:][:countGroup(changes[sentCount:])]
+		if err := w.sendGroups(group); err != nil {
+			return 0, err
+		}
+		sentCount += len(group)
+	}
+	return sentCount, nil
+}
+
+// sendReplay returns at the start of the history, or if others wait for a bulk replay that is idle or has had its turn.
+func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
+	w.reservation.Release()
+	ctx, cancel := context.WithCancel(w.newHintedContext())
+	defer cancel()
+	stopTimer := func() {}
+	defer func() { stopTimer() }()
+	if isBulk {
+		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
+			return err
+		}
+		stopTimer = w.cancelWhenIdle(cancel, idleTimeout)
+	}
+	startTime := time.Now()
+	for batch, err := range w.hub.source.ReplayChanges(ctx, w.request.Keys, w.revision, replayProgressInterval, isBulk) {
+		if err != nil && ctx.Err() != nil {
+			return w.ctx.Err()
+		} else if err != nil {
+			return err
+		}
+		stopTimer()
+		w.blockedTurnTime = 0
+		if err := w.sendChanges(newChanges(w.ctx, w.hub.objectType, batch.Events), batch.Revision, w.pollBookmarkTimer()); err != nil {
+			return err
+		}
+		if w.feed.hasHistory(w.revision) || isBulk && (w.shouldYieldTurn() || time.Since(startTime) > replayTurnTime && w.hub.budget.GetWaiterCount() > 0) {
+			break
+		}
+		if isBulk {
+			stopTimer = w.cancelWhenIdle(cancel, idleTimeout)
+		} else {
+			w.reservation.Release()
+		}
+	}
+	return nil
+}
+
+// newHintedContext returns the context of a private read, which needs only the selected objects.
+func (w *watcher) newHintedContext() context.Context {
+	return storeclient.WithHint(w.ctx, selector.NewHint(w.hub.objectType, w.request.Predicate))
+}
