@@ -40,6 +40,7 @@ type Stream struct {
 	startTime       time.Time
 	// writeStartOffset is the time from startTime to the start of the current write, or 0 without one.
 	writeStartOffset atomic.Int64
+	writeTime        atomic.Int64
 	hasResumed       atomic.Bool
 	flushHandler     atomic.Pointer[func()]
 
@@ -78,11 +79,15 @@ func (s *Stream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 func (s *Stream) startWrite() { s.writeStartOffset.Store(max(int64(time.Since(s.startTime)), 1)) }
 
 func (s *Stream) finishWrite() {
-	if s.GetBlockedTime() >= minBlockedTime {
+	blockedTime := s.GetBlockedTime()
+	if s.writeTime.Add(int64(blockedTime)); blockedTime >= minBlockedTime {
 		s.hasResumed.Store(true)
 	}
 	s.writeStartOffset.Store(0)
 }
+
+// GetWriteTime returns the total duration of the finished writes.
+func (s *Stream) GetWriteTime() time.Duration { return time.Duration(s.writeTime.Load()) }
 
 // HasResumed reports whether a blocked write has ever continued, which shows that the client reads.
 func (s *Stream) HasResumed() bool { return s.hasResumed.Load() }

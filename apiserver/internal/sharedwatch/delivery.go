@@ -47,6 +47,7 @@ var decoratedResources = sets.New(schema.GroupResource{Resource: "services"}, sc
 type Client interface {
 	SetFlushHandler(handle func())
 	GetBlockedTime() time.Duration
+	GetWriteTime() time.Duration
 	HasResumed() bool
 	Abort()
 	GetFinished() <-chan struct{}
@@ -62,9 +63,9 @@ type delivery struct {
 	groupBytes                      int
 	// largestObjectBytes is the stored size of the largest object that was sent from a private read.
 	largestObjectBytes int
-	// blockedTurnTime estimates the time for which writes have blocked since it was reset.
-	blockedTurnTime time.Duration
-	isAborted       bool
+	// earlierWriteTime is the write time of the client before the current response of the store.
+	earlierWriteTime time.Duration
+	isAborted        bool
 }
 
 func newDelivery(budget *memorybudget.Budget, userName string, client Client) delivery {
@@ -101,7 +102,14 @@ func (w *watcher) reserveEncoderMemory(flowName string) (isReserved bool) {
 // shouldYieldTurn reports whether a slow client should pass its reservation to a waiting watcher. Fast ones keep it, so
 // that they finish in order.
 func (w *watcher) shouldYieldTurn() bool {
-	return w.blockedTurnTime >= maxBlockedTurnTime && w.hub.budget.GetWaiterCount() > 0 && w.reserveEncoderMemory(slowClientFlow)
+	return w.getWriteTime()-w.earlierWriteTime >= maxBlockedTurnTime && w.hub.budget.GetWaiterCount() > 0 && w.reserveEncoderMemory(slowClientFlow)
+}
+
+func (w *watcher) getWriteTime() time.Duration {
+	if w.request.Client == nil {
+		return 0
+	}
+	return w.request.Client.GetWriteTime()
 }
 
 // sendGroups sends the selected ones of changes, and clears the slice.
@@ -194,7 +202,6 @@ func (w *watcher) waitForClient(results chan<- watch.Event, event watch.Event, f
 		if w.request.Client != nil {
 			blockedTime = w.request.Client.GetBlockedTime()
 		}
-		w.blockedTurnTime += min(blockedTime, stallCheckInterval)
 		if blockedTime >= maxBlockedTurnTime {
 			flowcontrol.WatchInitialized(w.ctx)
 		}

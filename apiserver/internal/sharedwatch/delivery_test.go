@@ -17,6 +17,7 @@ import (
 
 // fakeClient is an HTTP handler whose client needs writeTime for each event.
 type fakeClient struct {
+	writeTime           time.Duration
 	handleFlush         func()
 	writeStartTime      atomic.Pointer[time.Time]
 	aborted, finished   chan struct{}
@@ -29,10 +30,13 @@ const stalledWriteTime = 1000 * time.Hour
 
 func (c *fakeClient) SetFlushHandler(handle func()) { c.handleFlush = handle }
 func (c *fakeClient) HasResumed() bool              { return c.eventCount.Load() > 0 }
-func (c *fakeClient) Abort()                        { close(c.aborted) }
-func (c *fakeClient) GetFinished() <-chan struct{}  { return c.finished }
-func (c *fakeClient) Signal()                       { c.isSeatReleased.Store(true) }
-func (c *fakeClient) Wait()                         {}
+func (c *fakeClient) GetWriteTime() time.Duration {
+	return time.Duration(c.eventCount.Load()) * c.writeTime
+}
+func (c *fakeClient) Abort()                       { close(c.aborted) }
+func (c *fakeClient) GetFinished() <-chan struct{} { return c.finished }
+func (c *fakeClient) Signal()                      { c.isSeatReleased.Store(true) }
+func (c *fakeClient) Wait()                        {}
 
 func (c *fakeClient) GetBlockedTime() time.Duration {
 	if startTime := c.writeStartTime.Load(); startTime != nil {
@@ -51,7 +55,7 @@ func (c *fakeClient) isFinished() bool {
 }
 
 func startClient(t *testing.T, hub *Hub, request Request, writeTime time.Duration) *fakeClient {
-	c := &fakeClient{aborted: make(chan struct{}), finished: make(chan struct{})}
+	c := &fakeClient{writeTime: writeTime, aborted: make(chan struct{}), finished: make(chan struct{})}
 	request.Client = c
 	results := hub.Watch(flowcontrol.WithInitializationSignal(context.WithoutCancel(t.Context()), c), request).ResultChan()
 	go func() {
@@ -201,18 +205,26 @@ func TestReplayWithASlowFirstResponseFinishes(t *testing.T) {
 }
 
 func TestSlowReadersYieldTheirTurns(t *testing.T) {
-	const objectCount = 100
-	for _, request := range []Request{newSnapshotRequest(t, ""), newRequest(t, "", 1)} {
+	for _, testCase := range []struct {
+		request     Request
+		objectCount int32
+		objectBytes int
+		writeTime   time.Duration
+	}{
+		{newSnapshotRequest(t, ""), 100, 25 << 10, 900 * time.Millisecond}, {newRequest(t, "", 1), 100, 25 << 10, 900 * time.Millisecond},
+		{newSnapshotRequest(t, ""), 2000, 0, 10 * time.Millisecond},
+	} {
+		request, objectCount := testCase.request, testCase.objectCount
 		synctest.Test(t, func(t *testing.T) {
 			hub, source := newTestHub(t, nil)
 			for index := range objectCount {
-				source.writePod(t, strconv.Itoa(index), "a", 25<<10)
+				source.writePod(t, strconv.Itoa(int(index)), "a", testCase.objectBytes)
 			}
-			slow := startClients(t, hub, request, 5, 900*time.Millisecond)
+			slow := startClients(t, hub, request, 5, testCase.writeTime)
 			request.UserName = "other"
 			fast := startClients(t, hub, request, 1, 0)[0]
 			time.Sleep(10 * time.Second)
-			require.EqualValues(t, objectCount, fast.eventCount.Load())
+			require.Equal(t, objectCount, fast.eventCount.Load())
 			time.Sleep(5 * time.Minute)
 			require.Equal(t, len(slow), countClients(slow, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount }))
 		})

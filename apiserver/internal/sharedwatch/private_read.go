@@ -127,8 +127,8 @@ func (w *watcher) sendPage(page storeclient.Batch, shouldStop func() bool) (sent
 	if page.Revision < w.revision {
 		return 0, storage.NewTooLargeResourceVersionError(uint64(w.revision), uint64(page.Revision), 1)
 	}
-	w.revision, w.blockedTurnTime = page.Revision, 0
-	for changes := newChanges(w.ctx, w.hub.objectType, page.Events); sentCount < len(changes) && !shouldStop(); {
+	w.revision, w.earlierWriteTime = page.Revision, w.getWriteTime()
+	for changes := newChanges(w.ctx, w.hub.objectType, page.Events); sentCount < len(changes) && (sentCount == 0 || !shouldStop()); {
 		group := changes[sentCount:][:countGroup(changes[sentCount:])]
 		if err := w.sendGroups(group); err != nil {
 			return 0, err
@@ -159,7 +159,7 @@ func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
 			return err
 		}
 		stopTimer()
-		w.blockedTurnTime = 0
+		w.earlierWriteTime = w.getWriteTime()
 		if err := w.sendChanges(newChanges(w.ctx, w.hub.objectType, batch.Events), batch.Revision, w.pollBookmarkTimer()); err != nil {
 			return err
 		}
