@@ -15,7 +15,7 @@ The oracle was the source's last state, or the record of acknowledged writes and
 | [N716](../bugs/N716-promotion-fails-beside-a-skip.md) | One promotion fails with false advice | The follower crosses a gap meanwhile |
 | [N717](../bugs/N717-revert-misses-a-rewritten-segment.md) | A promoted state never existed | A partly stored segment is lost, saved again, and stored in part again |
 
-The scripts of N711 to N715 passed at 832e59b3.
+The scripts of N711 to N715 passed at 832e59b3, and that of N716 at dc8fdc30.
 
 ## What held
 
