@@ -1,7 +1,7 @@
 # Test of the API tier's fixes
 
 A model tester read the fixes of E21 to E30, D26, D30, D51 and N625 to N628, and ran kshard and kshard-apiserver as separate processes on 3 shared CPUs.
-It started at 70fcf038 and followed the fixes up to e89a4d13. The control was kube-apiserver 1.37, or the same script without its trigger.
+It started at 70fcf038 and followed the fixes up to 4ccbbe86. The control was kube-apiserver 1.37, or the same script without its trigger.
 
 ## Finds
 
@@ -13,13 +13,13 @@ It started at 70fcf038 and followed the fixes up to e89a4d13. The control was ku
 | N734 | A failed conversion with a stalled client ends the process | Passes at 832e59b3 and e89a4d13 |
 | N735 | The sample HAProxy does not multiplex watches | Not run after 9e84f2df, which keeps one connection for each watch |
 | N736 | Clients that read are aborted, and none finishes | No abort at e89a4d13, where 37 of 100 finished in 100 s. kube-apiserver finishes all in 24 s. |
-| N737 | N733 remains with small objects | Fails at e89a4d13, with a wait of 66 s |
+| N737 | N733 remains with small objects | Passes at 4ccbbe86 |
 
 ## What held
 
 | Check | Counts |
 |---|---|
-| Watches and lists equal kube-apiserver's history. They cover a type, a namespace or an object, with 5 selectors, from snapshots and old revisions, while nodes are killed, stopped and paused. | 2 runs: 2,344 watches and lists, 63,806 events, 1,729 bookmarks, 52 faults, no violation. Each ended with 1,585 goroutines and only the server's own 2 watchers of the type. |
+| Watches and lists equal kube-apiserver's history. They cover a type, a namespace or an object, with 5 selectors, from snapshots and old revisions, while nodes are killed, stopped and paused. | 3 runs: 3,049 watches and lists, 84,877 events, 2,253 bookmarks, 68 faults, no violation. Each ended with about 1,585 goroutines and only the server's own 2 watchers of the type. |
 | A node gets its pod's Secret at once and loses it within 10 s, and no other node gets it, while nodes and the API server are paused or killed. | 1,331 pods, 11 faults, no wrong decision, 4 answers with status 500 |
 | A watch of a healthy namespace starts while 100 nodes retry watches that need a dead shard. | 2 runs, within 0.9 s |
 | Behind the sample HAProxy, an unread watch does not delay the client's informers. | 600 updates, within 0.1 s |
