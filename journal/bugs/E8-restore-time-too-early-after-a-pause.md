@@ -7,4 +7,5 @@
 - **Fix:** any distance of over 2 s between marks is filled with the catalog's samples, at their own times. A restore refuses if the last mark is over 3 s before `--time` and changes follow it. The script's states are now 0.0 and 0.1 s early.
 - **Cost:** the catalog thins old samples, so a time deep inside a long outage is refused, with the revision to pass instead.
 - **Rejected:** marks at the requested times, as before. They hide that the catalog has only sparse samples after a change of its leader.
+- **Remainder:** a model tester saw states 1.2 to 2.9 s early in 17 of 230 restores under faults. The enforced bound is 3 s, and the docs, which said 1 s, now say so.
 - **Tests:** `TestTimesDuringAPauseAreDated`, `TestTimeThatTheLogDoesNotDateIsRefused`.
