@@ -21,29 +21,44 @@ const minUsablePlanCount = 5
 // the nodes' numbers of replicas, and gives the catalog the voters of placement.PlanVoters. A move is a repair whose old
 // replica votes until the new one has caught up, so it never lowers a group's redundancy.
 func (c *replicaController) moveReplicas(task *eventloop.Task) {
-	usablePlanCounts := map[domain.NodeID]int{}
+	usablePlanCounts, catalogPlanCount := map[domain.NodeID]int{}, 0
 	for ; ; task.Sleep(c.Loop.Tuning.Placement.ReplicaMoveInterval) {
 		for _, node := range c.View.GetState().Nodes {
 			if usablePlanCounts[node.ID]++; !c.isUsableDestination(node) {
 				delete(usablePlanCounts, node.ID)
 			}
 		}
-		for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleStorage} {
-			state := c.View.GetState()
-			if !canMoveReplicas(state) {
-				break
-			}
+		catalogPlanCount = c.changeCatalogVoters(task, catalogPlanCount)
+		if state := c.View.GetState(); canMoveReplicas(state) {
 			isRecent := func(host placement.Node) bool { return usablePlanCounts[host.ID] < minUsablePlanCount }
-			destinations := c.listDestinations(state, role)
-			// Without a recent spare, the catalog might shrink just before it can grow.
-			if role == cluster.RoleCoordinator && slices.ContainsFunc(destinations, func(host placement.Node) bool { return isRecent(host) && !host.Penalty.IsActive }) {
-				continue
-			}
-			for _, command := range c.planReplicaMoves(state, role, slices.DeleteFunc(destinations, isRecent)) {
+			for _, command := range c.planReplicaMoves(state, cluster.RoleStorage, slices.DeleteFunc(c.listDestinations(state, cluster.RoleStorage), isRecent)) {
 				c.startReplicaMove(task, *state.FindShard(command.Shard), command)
 			}
 		}
 	}
+}
+
+// changeCatalogVoters starts the next step once minUsablePlanCount plans have had one. Status allows no stop during those plans,
+// so an operator has that long to act on an earlier answer. It takes and returns the number of such plans since the group was last settled.
+func (c *replicaController) changeCatalogVoters(task *eventloop.Task, planCount int) int {
+	state := c.View.GetState()
+	group, commands := state.FindShard(domain.CatalogShard), c.planCatalogChange(state)
+	switch {
+	case len(commands) > 0 && planCount+1 >= minUsablePlanCount:
+		c.startReplicaMove(task, *group, commands[0])
+	case len(commands) > 0:
+		planCount++
+	case group != nil && c.canMoveReplica(state, *group):
+		planCount = 0
+	}
+	return planCount
+}
+
+func (c *replicaController) planCatalogChange(state *cluster.State) []catalogstate.ReplaceReplica {
+	if !canMoveReplicas(state) {
+		return nil
+	}
+	return c.planReplicaMoves(state, cluster.RoleCoordinator, c.listDestinations(state, cluster.RoleCoordinator))
 }
 
 func (c *replicaController) isUsableDestination(node cluster.Node) bool {
@@ -65,8 +80,7 @@ func (c *replicaController) IsCatalogChangePending(state *cluster.State) bool {
 	isDraining := func(voter domain.ReplicaID) bool {
 		return state.FindNode(voter.GetNode()).IsDraining && c.describeDrainObstacle(state, *group, voter) == ""
 	}
-	return group != nil && (slices.ContainsFunc(group.ListVoters(), isDraining) ||
-		canMoveReplicas(state) && len(c.planReplicaMoves(state, cluster.RoleCoordinator, c.listDestinations(state, cluster.RoleCoordinator))) > 0)
+	return group != nil && slices.ContainsFunc(group.ListVoters(), isDraining) || len(c.planCatalogChange(state)) > 0
 }
 
 func canMoveReplicas(state *cluster.State) bool { return len(state.Routing) > 0 && !state.IsIngesting }

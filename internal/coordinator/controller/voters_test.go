@@ -96,3 +96,22 @@ func TestGrowthKeepsTheZoneOfACoordinatorThatHasCrashed(t *testing.T) {
 	c.RunFor(deadNodeTimeout)
 	c.requireZoneTolerantVoters(5)
 }
+
+func TestGrowthStartsSecondsAfterStatusHasLastAllowedAStop(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	penalized := c.startNewNode(cluster.RoleCoordinator, "zone-1")
+	c.RunFor(3 * time.Second)
+	c.stopNode(penalized)
+	c.startNode(penalized)
+	c.waitUntil("the spare is penalized", func() bool { return c.getState().FindNode(penalized).Failures.Penalty.IsActive })
+	c.startNewNode(cluster.RoleCoordinator, "zone-2")
+	var safeTime time.Duration
+	c.waitUntil("the catalog grows", func() bool {
+		if status := c.GetStatus(); status.CheckSafeToStop() == nil {
+			safeTime = c.GetTime()
+		}
+		return len(c.getCatalogGroup().Replicas) > 3
+	})
+	require.Positive(t, safeTime)
+	require.Greater(t, c.GetTime()-safeTime, 3*time.Second)
+}
