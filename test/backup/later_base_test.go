@@ -109,3 +109,19 @@ func TestPromotionContinuesAfterAFollowerHasCrossedAGap(t *testing.T) {
 	require.Zero(t, promotion.WaitForExit(t))
 	require.Equal(t, log.state, standby.readState(t, 0))
 }
+
+func TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	log.putValue(secretKey, "in both versions of the segment")
+	unfinished, record := standby.openStandby(t)
+	record.Limit.Sequence, record.Limit.Revision = record.Stored.Sequence+1, log.next.Through
+	_, err := unfinished.AdvanceStandby(t.Context(), record)
+	require.NoError(t, err)
+	log.putValue("above the limit", "")
+	end := log.publishSegment()
+	standby.startSubcommand(t, "restore", log.location, "--follow")
+	standby.waitForStandby(t, end)
+	_, loaded := standby.openStandby(t)
+	require.NotEqual(t, unfinished.ID, loaded.IngestID, "the follower has stored the segment under the former limit")
+}

@@ -35,7 +35,7 @@ func (r *replayer) canLoadLaterBase(ctx context.Context, replayErr error) (bool,
 	if (!archive.IsDamage(replayErr) && !errors.Is(replayErr, archive.ErrGap)) || errors.Is(replayErr, encryption.ErrKeyMismatch) {
 		return false, nil
 	}
-	if hasLaterState, err := r.hasLaterState(ctx); !hasLaterState {
+	if hasLaterState, err := r.hasLaterState(ctx); !hasLaterState && !errors.Is(replayErr, errLimitNotInLog) {
 		return false, err
 	}
 	// A command that was paused may miss pruned segments which another one has stored.

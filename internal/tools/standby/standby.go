@@ -20,6 +20,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ const (
 var (
 	// errPromoting stops a command at a change above the final position.
 	errPromoting = errors.New("a promotion has begun")
+	// errLimitNotInLog means that the location has lost the segment at Limit, and that the backup has used its number again.
+	errLimitNotInLog = fmt.Errorf("%w for this standby, which has a part of a segment that was written again", archive.ErrGap)
 	// errUnverified marks a change that only the operator can accept.
 	errUnverified = errors.New("a later change is refused")
 )
@@ -130,12 +133,14 @@ func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 	} else if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
 	}
-	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence {
+	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence && canBeInOneLog(destination, r.record.Limit) {
 		if err := r.advanceRecord(ctx, cluster.Standby{Limit: destination}); err != nil {
 			return err
 		}
 	}
-	if destination.Sequence > r.record.GetFinalPosition().Sequence {
+	if !canBeInOneLog(destination, r.record.Limit) {
+		return errLimitNotInLog
+	} else if destination.Sequence > r.record.GetFinalPosition().Sequence {
 		if len(batch.Changes) > 0 {
 			return errPromoting
 		}
@@ -149,6 +154,11 @@ func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 	r.updateIndexes(ctx, batch.Destination.Indexes)
 	r.position = batch.Destination
 	return r.advanceRecord(ctx, cluster.Standby{})
+}
+
+// canBeInOneLog reports whether the sequence numbers of a and b order them as their revisions do.
+func canBeInOneLog(a, b cluster.ArchivePosition) bool {
+	return a.Revision == b.Revision || cmp.Compare(a.Sequence, b.Sequence) == cmp.Compare(a.Revision, b.Revision)
 }
 
 func (r *replayer) checkSizes(ctx context.Context, changes []domain.KeyValue) error {
