@@ -29,6 +29,8 @@ type fakeSource struct {
 	listedPods   []*corev1.Pod
 	watchCount   atomic.Int32
 	revision     atomic.Uint64
+	// isUnreachable fails ReadPodRevision.
+	isUnreachable atomic.Bool
 }
 
 func (s *fakeSource) ListNodePods(_ context.Context, nodeName, namespace string) ([]*corev1.Pod, error) {
@@ -38,8 +40,14 @@ func (s *fakeSource) ListNodePods(_ context.Context, nodeName, namespace string)
 	return slices.DeleteFunc(slices.Clone(s.listedPods), func(pod *corev1.Pod) bool { return pod.Spec.NodeName != nodeName }), nil
 }
 
-func (s *fakeSource) ReadPodRevision(context.Context) (uint64, error) { return s.revision.Load(), nil }
-func (s *fakeSource) ListVolumeClaimNamespaces(string) []string       { return []string{"a"} }
+func (s *fakeSource) ReadPodRevision(context.Context) (uint64, error) {
+	if s.isUnreachable.Load() {
+		return 0, errors.New("unavailable")
+	}
+	return s.revision.Load(), nil
+}
+
+func (s *fakeSource) ListVolumeClaimNamespaces(string) []string { return []string{"a"} }
 
 func (s *fakeSource) ListSecretClaimNamespaces(secretName cache.ObjectName) []string {
 	if secretName.Namespace != "storage" {
@@ -161,6 +169,10 @@ func TestFailedOrStalledWatchGrantsNothing(t *testing.T) {
 			source.revision.Store(100)
 			time.Sleep(10 * time.Second)
 		},
+		"Unreachable": func(source *fakeSource) {
+			source.isUnreachable.Store(true)
+			time.Sleep(10 * time.Second)
+		},
 		"Behind": func(source *fakeSource) {
 			source.revision.Store(100)
 			for revision := range 10 {
@@ -186,8 +198,11 @@ func TestFailedOrStalledWatchGrantsNothing(t *testing.T) {
 
 				time.Sleep(2 * retryDelay)
 				source.listedPods = nil
-				source.sendEvent(watch.Added, "x", 100)
+				source.isUnreachable.Store(false)
+				time.Sleep(2 * sampleInterval)
 				source.sendEvent(watch.Bookmark, "x", 100)
+				require.Equal(t, "unknown", getDecision(t, a, "x", "secrets"), "the new watch has no pod")
+				source.sendEvent(watch.Added, "x", 101)
 				require.Equal(t, "allowed", getDecision(t, a, "x", "secrets"))
 				require.EqualValues(t, 2, source.watchCount.Load())
 			})
