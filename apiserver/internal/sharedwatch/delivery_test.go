@@ -280,3 +280,16 @@ func TestClientThatReadsIsNotAbortedInAnOverload(t *testing.T) {
 		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount }))
 	})
 }
+
+func TestSlowReadersOfSmallObjectsReadAtOnce(t *testing.T) {
+	const objectCount, writeTime = 300, 200 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range objectCount {
+			source.writePod(t, strconv.Itoa(index), "a", 5<<10)
+		}
+		clients := startClients(t, hub, newSnapshotRequest(t, ""), 15, writeTime)
+		time.Sleep(2 * objectCount * writeTime)
+		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount && c.isSynced.Load() }))
+	})
+}

@@ -20,6 +20,10 @@ const (
 	// probeKeyLimit is the length of the first page of a snapshot, which needs no reservation.
 	probeKeyLimit = 4
 	maxKeyLimit   = 500
+	// A slow client gets pages of slowPageBytes with a reservation of slowTurnBytes, so that many can read at once.
+	// It returns to bulk pages once its writes have taken less than half of a slowCheckInterval.
+	slowPageBytes, slowTurnBytes = 32 << 10, 512 << 10
+	slowCheckInterval            = 5 * time.Second
 	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
 	maxSeatWait = 500 * time.Millisecond
 	// storeIdleTimeout bounds the time for which a reservation waits for the store while others wait for memory. It
@@ -63,10 +67,43 @@ func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
 			return err
 		}
 		keys.Start, revision, keyLimit = string(page.Events[sentCount-1].Kv.Key)+"\x00", page.Revision, adaptKeyLimit(keyLimit, page)
-		if idleTimeout = storeIdleTimeout; w.shouldYieldTurn() {
-			w.reservation.Release()
+		if idleTimeout = storeIdleTimeout; !w.shouldYieldTurn() {
+			continue
+		}
+		w.reservation.Release()
+		slowKeyLimit := slowPageBytes / (changeOverheadBytes + page.GetByteCount()/len(page.Events))
+		if isComplete, err := w.sendSlowPages(ctx, &keys, slowKeyLimit); err != nil || isComplete {
+			return err
 		}
 	}
+}
+
+// sendSlowPages advances keys while the client is slow, the store answers, and keyLimit objects fit in a small page.
+func (w *watcher) sendSlowPages(ctx context.Context, keys *storeclient.Range, keyLimit int) (isComplete bool, _ error) {
+	defer w.reservation.Release()
+	for startTime, earlierWriteTime := time.Now(), w.getWriteTime(); keyLimit > 0; w.reservation.Release() {
+		waitStartTime := time.Now()
+		if err := w.reservation.Acquire(w.ctx, w.hub.objectType.Resource.String()+" slow", slowTurnBytes); err != nil {
+			return false, err
+		}
+		startTime = startTime.Add(time.Since(waitStartTime))
+		pageContext, cancel := context.WithTimeout(ctx, storeIdleTimeout)
+		page, err := w.readPage(pageContext, *keys, w.revision, keyLimit, storeclient.SmallReadBytes)
+		if cancel(); err != nil || len(page.Events) == 0 {
+			break // A bulk page repeats the read, and reports its error.
+		}
+		if _, err := w.sendPage(page, func() bool { return false }); err != nil || !page.HasMore {
+			return true, err
+		}
+		keys.Start = string(page.Events[len(page.Events)-1].Kv.Key) + "\x00"
+		if elapsedTime := time.Since(startTime); elapsedTime >= slowCheckInterval {
+			if w.getWriteTime()-earlierWriteTime < elapsedTime/2 {
+				break
+			}
+			startTime, earlierWriteTime = time.Now(), w.getWriteTime()
+		}
+	}
+	return false, nil
 }
 
 // reservePageMemory joins the queue for memory only while all shards of keys answer.
