@@ -7,4 +7,4 @@
 - **Fix:** the follower [stores the differences](../standby-revert.md) to the later state, as one batch that a promotion can revert.
 - **Why it stays open:** a standby still loads everything if that step fails, if it has a partly stored segment, or if a recovery has returned a key to an earlier revision, which a shard cannot store above a later one. The loss then needs a second failure within that load.
 - **Cost:** format 7 has a field in the catalog. During the step, the disk holds both versions of each changed object.
-- **Tests:** `TestStandbyStaysPromotableWhileItLoadsALaterBase`, `TestStandbyLoadsAllOfABaseThatFollowsARollback` (test/backup), `TestSkipOfAStandbyExcludesAllOtherChanges` (catalogstate).
+- **Tests:** `TestStandbyStaysPromotableWhileItLoadsALaterBase`, `TestStandbyLoadsAllOfABaseThatFollowsARollback` (test/backup), `TestSkipOfAStandbyExcludesAllOtherChanges` (catalogstate). `TestKnownIssueStandbyNeedsItsLocationDuringAWholeLoad` (test/backup) is expected to fail.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/restore"
@@ -175,6 +176,10 @@ func (r *replayer) storeThroughLimit(ctx context.Context, clock restore.FloorClo
 	for startTime := time.Now(); err == nil && r.record.Stored.Revision < r.record.GetFinalPosition().Revision; {
 		var proposal cluster.Standby
 		if err = backoff.Sleep(ctx, pollInterval); time.Since(startTime) >= followerTimeout {
+			if r.ingest.Cluster.State.GetFormatVersion() < codec.Version7 {
+				return fmt.Errorf("the standby has a part of the changes through revision %d, and stays closed; undoing them needs format version %d. "+
+					"Pass the LOCATION, or upgrade the standby's nodes, run `kshard finish-upgrade` and repeat the command", r.record.Limit.Revision, codec.Version7)
+			}
 			proposal.RevertRevision = max(clock.GetRevision(), r.record.Limit.Ceiling)
 		}
 		if err == nil {
