@@ -35,6 +35,8 @@ A recovered catalog gets such a batch with a limit that no command can reach.
 | Program | Seeds | Failed |
 |---|---|---|
 | With the fixes through N643 and N672 | 1 to 200 | 0 |
+| With those of N711 to N715 | 201 to 400 | 0 |
+| With those of N716 and N717 | 1 to 30 | 0 |
 | Without the fix of E1 | 1 to 18 | 4: seeds 6, 7, 12 and 18 |
 | Without that of E3 | 1 to 18 | 2: seeds 4 and 16 |
 | Without that of E9 | 1 to 18 | 4: seeds 2, 5, 11 and 14 |
