@@ -6,4 +6,5 @@
 - **Cause:** the writer stopped after one more segment, which ended inside the delete. A replay drops such segments.
 - **Fix:** a stop goes on until a replay has reached a revision read after the signal ([the design](../backup-read-back.md)). A segment also ends at the last revision outside all deletes, so that consecutive deletes cannot hide every segment's end.
 - **Cost:** a stop waits for the delete. A delete adds one segment.
-- **Tests:** `TestStopWaitsForARangeDeletion`, `TestStopEndsBetweenConsecutiveRangeDeletions`.
+- **Failed first:** the read-back looked only at the last segment, so it could miss the one between two deletes, and the stop went on waiting. A model reviewer saw that in 3 of 43 runs under load.
+- **Tests:** `TestVerifierReachesARestorableSegmentThatIsNotTheLast`, `TestStopWaitsForARangeDeletion`, `TestStopEndsBetweenConsecutiveRangeDeletions`.

@@ -22,6 +22,8 @@ type progress struct {
 	// last is the last segment of the archive, and visible the last mark of a segment that ends outside all range deletions.
 	last    archive.Header
 	visible archive.Mark
+	// visibleSequence numbers the last such segment that this session has published, or is zero.
+	visibleSequence uint64
 	// base is the last one from which the archive has all segments through last, or zero.
 	base archive.Base
 	// restorable is visible as of the last time with a base. Before that, it has only a time.
@@ -62,6 +64,7 @@ func (p *progress) setPublished(header archive.Header) {
 	p.update(func() {
 		if p.last = header; header.IsRestorable() {
 			p.visible = archive.Mark{Revision: header.Through, Time: header.GetLastMark().Time}
+			p.visibleSequence = header.Sequence
 		}
 	})
 	if sendSignal(p.published); header.Sequence == header.StartSequence {

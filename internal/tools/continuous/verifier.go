@@ -109,13 +109,14 @@ func (v *verifier) adoptBase(ctx context.Context, p *progress, base archive.Base
 	return isOwnBase, nil
 }
 
-// verifySegments raises point to the last segment, unless that ends inside a range deletion.
+// verifySegments raises point to the last segment that ends outside all range deletions.
 func (v *verifier) verifySegments(ctx context.Context, p *progress) error {
-	last := v.getLastSegment(p)
-	if v.base.Sequence == 0 || !last.IsRestorable() {
+	var lastSequence uint64
+	p.update(func() { lastSequence = p.visibleSequence })
+	if v.getLastSegment(p); v.base.Sequence == 0 {
 		return nil
 	}
-	result, err := v.getArchive().Replay(ctx, v.point, archive.Target{}, last.Sequence, nil)
+	result, err := v.getArchive().Replay(ctx, v.point, archive.Target{}, lastSequence, nil)
 	if v.point = result.Point; err != nil {
 		return v.rejectBase(ctx, p, v.base, err)
 	}

@@ -48,6 +48,10 @@ func TestStopEndsBetweenConsecutiveRangeDeletions(t *testing.T) {
 	revision := source.putKey()
 	writer.signalStop()
 	writer.waitForMessage("waiting for the end of a range delete", 1)
+	// The sampler reads the stop revision no later than the second mark after the signal.
+	for range 2 {
+		waitForRevision(t, archived, source.putKey())
+	}
 	source.edit(func(revision domain.Revision) {
 		source.hidden[0].End = revision
 		source.hidden = append(source.hidden, wire.HiddenInterval{After: revision, End: 1 << 40})
@@ -245,4 +249,24 @@ func TestRollbackOfAnIdleClusterStartsANewChain(t *testing.T) {
 	writer.waitForMessage("rolled back", 1)
 	writer.stopCleanly()
 	require.Len(t, readObjects(t, archived, archive.Target{}), 1)
+}
+
+func TestVerifierReachesARestorableSegmentThatIsNotTheLast(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	writer.stopCleanly()
+	_, head, err := archived.FindHead(t.Context())
+	require.NoError(t, err)
+	p, v := newProgress(head.Header, time.Hour), &verifier{Options: Options{Archive: archived, ReportMessage: t.Logf}}
+	_, err = v.checkChain(t.Context(), p)
+	require.NoError(t, err)
+	p.setPublished(head.Header)
+	p.setPublished(archive.Header{
+		Sequence: head.Sequence + 1, StartSequence: head.StartSequence, Through: head.Through + 1, Hidden: []archive.Interval{{After: head.Through, End: head.Through + 2}},
+	})
+	require.NoError(t, v.verifySegments(t.Context(), p))
+	require.Equal(t, head.Sequence, v.point.Sequence)
 }
