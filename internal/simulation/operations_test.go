@@ -176,6 +176,12 @@ func (r *operationsRun) stopAllowedMachines(task *eventloop.Task) {
 		}
 	}
 	r.result.Counts["stops of a "+kind]++
+	// The operator needs some time. The stop comes earlier if the catalog starts to change, which is its worst moment.
+	if r.pollUntil(task, 3*r.tuning.Placement.ReplicaMoveInterval, func() bool {
+		return len(r.getState().FindShard(domain.CatalogShard).Replicas) != len(status.Catalog.Replicas)
+	}) {
+		task.Sleep(r.tuning.Placement.ReplicaMoveInterval / 2)
+	}
 	r.crashMachines(stopped...)
 	// A quorum that is lost only by a later step of a change must show too.
 	for range 2 {
