@@ -12,7 +12,7 @@ This replaces [storage witnesses](storage-witnesses.md), and with them the open 
 | Incarnations in a new field | Rejected, since format 5 would stay unsafe. They are stored and sent as marks of reserved disk IDs. |
 | Several new witnesses at once | Rejected by reasoning: from three to six with one down, no new one could be verified. |
 
-**By reasoning only.** A start asks twice, which makes it atomic. A removal from an odd number leaves a mark one holder short, so the removed witness counts as absent until the others have merged.
+**By reasoning,** and since checked by [a model](witness-list-model.md). A start asks twice, which makes it atomic. A removal from an odd number leaves a mark one holder short, so the removed witness counts as absent until the others have merged.
 
 **No fix.** The original of an accepted clone matches the boot record of its first machine, like any restarted process. The operator must destroy it.
 

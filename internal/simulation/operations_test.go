@@ -198,8 +198,7 @@ func runOperations(seed uint64) *Result {
 	selected := drawScenario(seed)
 	selected.coordinatorCount, selected.lateCoordinatorCount, selected.gatewayCount = 3+int(seed%5), 0, 3
 	selected.storageNodeCount, selected.hasZones = max(selected.storageNodeCount, 3), seed%7 != 0
-	return runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
-		r := &operationsRun{lossyWorkload: &lossyWorkload{simulation: s, minRevisions: map[string]domain.Revision{}, uncertainKeys: map[string]bool{}}}
+	return runOperator(seed, selected, func(r *operationsRun, task *eventloop.Task) {
 		r.stopAllowedMachines(task)
 		for range operationCount {
 			drawElement(r.random, documentedOperations...)(r, task)
@@ -207,6 +206,13 @@ func runOperations(seed uint64) *Result {
 			r.stopAllowedMachines(task)
 			r.requestAllKeys(task, wire.MutationNone)
 		}
+	})
+}
+
+func runOperator(seed uint64, selected scenario, body func(*operationsRun, *eventloop.Task)) *Result {
+	return runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
+		r := &operationsRun{lossyWorkload: &lossyWorkload{simulation: s, minRevisions: map[string]domain.Revision{}, uncertainKeys: map[string]bool{}}}
+		body(r, task)
 		r.restartRemovedMachines()
 		r.deleteAllKeys(task)
 	})
@@ -220,5 +226,19 @@ func TestClusterSurvivesEachStopThatStatusAllows(t *testing.T) {
 			requireNoViolations(t, result)
 			require.Equal(t, operationCount+1, result.Counts["stops of a node"]+result.Counts["stops of a zone"])
 		})
+	}
+}
+
+func TestSixCoordinatorsRecoverAloneRightAfterAReplacement(t *testing.T) {
+	for seed := uint64(1); seed < 16; seed += 2 { // Odd seeds run in the newest format version.
+		selected := drawScenario(seed)
+		selected.coordinatorCount, selected.lateCoordinatorCount, selected.coordinatorsHaveStorage = 7, 0, false
+		selected.storageNodeCount, selected.hasZones = max(selected.storageNodeCount, 3), false
+		requireNoViolations(t, runOperator(seed, selected, func(r *operationsRun, task *eventloop.Task) {
+			const drained = 6
+			callAdmin(r.simulation, task, admin.MethodDrainNode, admin.NodeRequest{Node: drained}, nil)
+			r.waitUntil(task, "the replacement", func() bool { return !r.getState().FindShard(domain.CatalogShard).HasReplicaOn(drained) })
+			r.cutPower(task)
+		}))
 	}
 }

@@ -11,9 +11,13 @@ import (
 
 // DescribeOutage asks the coordinators why the catalog has no leader. It returns the reason and the operator's way out.
 func (c *Client) DescribeOutage(task *eventloop.Task) string {
-	state, coordinators := c.view.GetState(), c.view.GetState().ListWitnessCoordinators()
-	if state.Version == 0 {
-		coordinators = c.options.Coordinators
+	state, coordinators := c.view.GetState(), c.options.Coordinators
+	if state.Version != 0 {
+		coordinators = state.ListWitnessCoordinators()
+		for _, member := range state.ListSequencerCandidates() {
+			coordinators = append(coordinators, member.Node) // A new coordinator votes before it is a witness.
+		}
+		coordinators = slices.Compact(slices.Sorted(slices.Values(coordinators)))
 	}
 	var absent, checking, emptied []domain.NodeID
 	for index, reply := range c.bootstrapper.probeNodes(task, coordinators) {

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
@@ -114,4 +115,20 @@ func TestGrowthStartsSecondsAfterStatusHasLastAllowedAStop(t *testing.T) {
 	})
 	require.Positive(t, safeTime)
 	require.Greater(t, c.GetTime()-safeTime, 3*time.Second)
+}
+
+// An operator may stop a zone long after status has allowed that, and a growth may have begun meanwhile.
+func TestKnownIssueGrowthToFiveVotersDependsOnOneZone(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	spares := []domain.NodeID{c.startNewNode(cluster.RoleCoordinator, "zone-1"), c.startNewNode(cluster.RoleCoordinator, "zone-2")}
+	c.waitUntil("the catalog has four witnesses", func() bool { return len(c.getState().ListWitnessCoordinators()) == 4 })
+	state := c.getState()
+	zone := state.FindNode(spares[slices.IndexFunc(spares, c.hasCatalogReplica)]).Zone
+	for _, node := range state.Nodes {
+		if node.Zone == zone && node.HasRole(cluster.RoleCoordinator) {
+			c.stopNode(node.ID)
+		}
+	}
+	c.RunFor(deadNodeTimeout)
+	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{}, nil), "do not answer; start them")
 }
