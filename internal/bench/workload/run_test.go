@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -238,4 +239,13 @@ func TestRunRefusesAnotherDataset(t *testing.T) {
 	config.Dataset.SequentialNamespaces = true
 	_, err := Run(t.Context(), config)
 	require.ErrorContains(t, err, "does not match the dataset")
+}
+
+func TestRunEndsAfterItsDuration(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	ctx, cancel := context.WithTimeout(t.Context(), loadTimeout)
+	defer cancel()
+	_, err := Run(ctx, config)
+	require.NoError(t, err)
+	require.NoError(t, ctx.Err(), "only the timeout has ended the load")
 }
