@@ -22,3 +22,6 @@ The same model read these, and wrote none of them.
 | Defragment keeps the compaction revision (38857e3c, 3fdb5f64) | No wrong answer. A concurrent Compact can make it select a revision that has a write, but a read checks that again, and then fails as compacted. |
 | A winner with a backlog transfers its leadership (fe9d8026) | It uses Raft's own transfer, so only timing changes. In format 6, replicas that all have a backlog pass the leadership on every four ticks until one has caught up. |
 | A gateway returns within 5 s (5dd47813) | Only timing. A gateway whose fault recurs at longer intervals now sheds its clients at each recurrence. |
+| The reset of an ingest lowers the compaction revision (c8fe37e8) | No fault by reading. In 10 restores, imports and aborts with a node down or paused, a model tester got no empty answer for a former revision. |
+| The retirement of v0.5.0's storage witnesses (1c90f44c), the rule for voters (c95b4232), replaced witnesses (0d4ecbc9), expiring admin calls (a703c062) | No fault by reading. [A model tester](testers/witnesses-voters-and-placement.md) reviewed them too, and found N751 to N753. |
+| Clients of a returned gateway (7c627565), a cold leader's disk (905788ee) | They change only status and the choice of a leader. |

@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the issues in docs/known-issues.md as expected to fail.
+// Package knownissue marks the tests of the issues in README.md as expected to fail.
 //
 // Such a test sets up its case with ordinary assertions, so that a broken setup fails it. It then checks the
 // promise, and passes the violation, or nil, to this package. The package has no state.
@@ -18,7 +18,7 @@ func ExpectFailure(t Test, violation error, symptom string) {
 	t.Helper()
 	switch {
 	case violation == nil:
-		t.Errorf("the known issue %q did not occur; if it is fixed, assert the promise and remove the issue from docs/known-issues.md", symptom)
+		t.Errorf("the known issue %q did not occur; if it is fixed, assert the promise and remove the issue from README.md", symptom)
 	case strings.Contains(violation.Error(), symptom):
 		t.Logf("expected failure: %v", violation)
 	default:
