@@ -67,7 +67,7 @@ Profiles on 3 shared CPUs, with 20,000 pods and `GOGC=100`, in percent of the se
 | 200 | 321 | 0.67 | 3.0 | 0.75 to 0.97 |
 | 400 | 374 | 0.67 | 4.0 | 0.59 to 0.64 |
 
-Each row is one run on a busy host, so differences below a third are noise. The default is 200, because at 400 a heap of 90 MB grows past the target of 500 MB between collections.
+Each row is one run on a busy host, so differences below a third are noise. The default was 200 ([now only for a small heap](api-tier-limits.md#memory)), because at 400 a heap of 90 MB grows past the target of 500 MB between collections.
 
 With 40,000 node watches on four servers, 200,000 pods and 16 cores, the collector's setting is within the noise. Cells have three periods of one run:
 
@@ -93,5 +93,5 @@ On 3 CPUs with 100,000 pods and 4,000 watches, that restart took 27 s, and 200 s
 
 ## Not measured
 
-Kubelets also watch each Secret and ConfigMap of their pods, and each such object has a feed of its own: no benchmark has that load yet.
+Kubelets also watch each Secret and ConfigMap of their pods, and each such object has a feed of its own. No benchmark has that load, but [one run](api-tier-limits.md#streams) had 70,000 such watches.
 The bookmarks during a shutdown were not measured by themselves.
