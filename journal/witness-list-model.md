@@ -27,3 +27,8 @@ With the fixes, 1,200 seeds pass, with 9,369 changes of the list and 7,806 rollb
 
 Two further failures were mistakes of the test: it repeated `node remove` as a new command, and demanded a problem for a zone although only two zones may have had disks. The second was not replayed.
 Neither version found [N752](bugs/N752-growth-drops-a-crashed-zone.md) or [N753](bugs/N753-safe-just-before-a-growth.md), which need a penalized coordinator.
+
+## Mixed seeds
+
+`kshard-sim run --first-seed 690001` on f6ad6bff finished 3,151 seeds in 19 minutes on three cores, and was then stopped. None failed.
+Earlier commits of this work passed 120 mixed seeds, and 150 with `--fault "rollback at any moment"`.
