@@ -206,3 +206,46 @@ A model reviewer read the changes up to a320471, and restored two checks.
 | `TestHealthyShardServesAfterANeededCoordinatorRestarts` became an expected failure | Stays. It is the price of [closing a lost write](coordinator-witnesses.md), and a known issue. |
 | Reads at a named revision may see a part of a range delete | Stays. The API page states it, and current reads still see all or none. |
 | The default backlog under a slow core; the import's quiet period; `ReportRace` | Stay. None of them hid a failure that the product promises to avoid. |
+
+## Changes since 8e25be86
+
+A model reviewer read every changed or deleted test, harness, simulation fault and CI script up to 8b45add4. No hazard changed.
+
+### Less strict
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestFailedOrStalledWatchGrantsNothing` | Its store always answered the read of the revision. A mutant whose samples never expire, so that a node keeps its permissions while the store is unreachable, passed the package. No case had a replacement watch without the pod. | Restored: the case `Unreachable` fails on that mutant, and every case checks such a watch. |
+| `TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy` | A fault test's timing: the gateway runs for 4 s instead of 8 s. One that crashes more than 5 s after each start now gets clients. | Stays. The old test required the long refusal of [E40](bugs/E40-recovered-gateway-refuses-its-clients.md). The new one also bounds the delay from above, and fails on six mutants: half or twice the delay, no refusal before the first answer, a threshold one lower or higher, and no exception for the last gateway. |
+| `TestOverloadedFreshClusterSpreadsWithinAMinute` | The shard of the leases may stay saturated. | Stays: it is the cost of [E41](bugs/E41-split-leases-remove-endpoints.md). The other shards have the former limit, and the leases must have one shard of their own. |
+| The tests of `workload` | Their loads end on a condition, so none checked that `Run` ends after `Duration`. A cancellation may take 5 minutes instead of 30 s. | The first is restored in `TestRunEndsAfterItsDuration`. The second stays, because fixed times failed on starved CPUs. The ten faulty stores and the assertions on the reports are the same. |
+| The suites of `nodegraph` and `sharedwatch` | They run on one processor, so goroutines no longer run in parallel. | Stays: it avoids a crash of Go's runtime with `-race` and `synctest`. The race detector still reports unordered accesses. |
+| The simulation's seeds | An eighth start in format 6 instead of the newest, and half of those stay in it. | Stays: format 6 would otherwise have no seeds. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `TestCoordinatorCountsForItsOwnDiskOnlyWithStorageNodes` | The case of the previous follower has the same steps under a new name. That of the upgraded follower required the frozen list that caused E36. Its successor starts v0.5.0 on a snapshot, and requires that it waits and then finds the rollback. |
+| `TestPreviousReleaseStartsAfterACatalogRecovery` | Its successor requires the new refusal, and then makes the former checks with `--min-revision`. |
+| Three tests in `test/upgrade/rolling_test.go` | Stricter: they also run with v0.6.0. The refusal of an index is required only of format 5, as before. |
+| `TestBottleneckIsRelievedWithinTwoMinutes`, `TestBoundaryPreference`, `TestPlanSpreadsLargeTypesAndObeysRules` | The same checks on a type that may still be divided. |
+| `TestPlacementRules`, `injectAllowedStop` | The first requires the refusal to divide leases before it overrides it. The second ignores only the new problem about divided types, which would otherwise suppress the fault. |
+| `waitUntilOthersHaveApplied`, `waitUntilReplicasHaveCaughtUp` | Stricter: they omit or delay fewer faults. |
+| `TestBucketKeepsOnlyTheRetentionAndNamesDamage` | Stricter: `--verify-only` must now fail on damage within the retention. |
+| The random-fault tests of `test/backup` and `test/lists` | CI skipped them, and now runs short forms. At full size, the first has one fixed seed for its faults, and the second 18 faults instead of 60 s of them. |
+| The model of `archive` | It accepts sparse marks, as before. `TestTimeThatTheLogDoesNotDateIsRefused` covers the new bound. |
+| `TestCollectorReturnsEachChangeOnceInOrderWithBoundedMemory` | The former 20 seeds keep their bound. |
+| `TestWatchersGetEachSelectedChangeOnce` | The same seeds, sizes and model. It still requires a replay. |
+| `TestSharedServerDeniesWithoutStore`, `TestOnlyAGatewayThatIsSilentBesideAnotherIsDisconnected`, `TestHasFailedWith` | They follow the product: status 503 for the same refusals, no failed writes, and no gap between failures that count as one. |
+| `TestRoutedWatchesOfOneTypeShareAServer` | One of its four watches now has `watch=True`. |
+| Two tests in `congestion_test.go` | They wait for a condition instead of a time: ten silent checks, which take the former 2 s, and the former number of dials. |
+| `TestNewControllerSelectsNodesOnWhichALostShardFits` | Stricter: it is no longer an expected failure. |
+| `TestLeaseIDCarriesTTL`, `TestGrowthNeverMakesAZoneCritical` | Moved, with the same checks. |
+| `.ci/run`, `Makefile` | Every former target and package still runs, and any failure fails CI. Only the timeout of `go test` has risen, to 60 minutes. |
+
+### Flakiness of the new tests
+
+The new tests of `continuous`, `objectstore` and six packages of `apiserver/` ran repeatedly with `-race` on three overloaded cores. Only `TestStopEndsBetweenConsecutiveRangeDeletions` failed, in 3 of 43 runs.
+The cause was in the product: the verifier skipped a restorable segment that another had already followed, so the stop waited for the end of the next range delete.
+With the fix (ca6f4455), 81 of 81 runs pass.
