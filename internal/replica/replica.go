@@ -87,6 +87,8 @@ func (r *replica) OnApplied(entry raftstore.Entry, outcome any) {
 }
 
 func (r *replica) OnLeadership(isLeader bool) {
+	// Gateways send the reads of recent changes to the leader.
+	r.store.SetHistoryEnabled(isLeader)
 	if r.leader != nil {
 		r.leader.resign()
 		r.leader = nil

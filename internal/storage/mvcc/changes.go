@@ -140,16 +140,22 @@ func (i *versionIterator) copyChange(c change, values *arena) (domain.StoredVers
 func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revision) (reply *wire.ChangesReply, err error) {
 	v := view{db: s.db}
 	defer v.close(&err)
-	stored, err := v.readState()
-	if err != nil {
-		return nil, err
-	}
 	versions, err := v.openVersions(newTableRange(tableVersions))
 	if err != nil {
 		return nil, err
 	}
 	span, after := request.Span, max(request.After, 0)
 	isKey := span == keyspace.NewKeySpan(span.Start)
+	reader := eventReader{store: s, versions: versions, omitsPrevious: request.IsForBackup}
+	if !isKey && request.Hint == nil {
+		if reply, err := s.readRecentChanges(&reader, request, through); reply != nil || err != nil {
+			return reply, err
+		}
+	}
+	stored, err := v.readState()
+	if err != nil {
+		return nil, err
+	}
 	compactRevision := max(stored.getCompaction().findRevision(span.Overlaps), request.CompactRevision)
 	compacted := &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: max(compactRevision, after+2)}
 	if after < stored.rootWatermark.Floor {
@@ -165,7 +171,6 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	if through <= after || span.IsEmpty() {
 		return reply, nil
 	}
-	reader := eventReader{store: s, versions: versions, omitsPrevious: request.IsForBackup}
 	query := changeQuery{span: span, after: after, through: through, maxBytes: getByteLimit(request.MaxBytes)}
 	query.visit = func(c change) (int, error) {
 		if c.revision < compactRevision {

@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/rovana-cloud/kshard/internal/base/domain"
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
+)
 
 // eventReader builds the events of one reply. It takes from versions only what the cache lacks, and reads the
 // separated values at the end, which bypasses the block cache.
@@ -17,13 +20,23 @@ type eventReader struct {
 	meter revisionMeter
 }
 
-// addEvent appends the event of c, and returns its size.
+// addChange appends the event of c, and returns its size.
+func (r *eventReader) addChange(c *versioncache.Change) (size int, err error) {
+	r.events, r.deferredBytes = append(r.events, c.Event), 0
+	event := &r.events[len(r.events)-1]
+	if r.omitsPrevious {
+		event.Previous = domain.KeyValue{}
+	}
+	err = r.readVersions(event, c.HasCurrent, c.HasPrevious || r.omitsPrevious)
+	return GetItemSize(&event.Current) + GetItemSize(&event.Previous) + r.deferredBytes, err
+}
+
+// addEvent is addChange for a stored change, which may share its revision with others.
 func (r *eventReader) addEvent(c change) (size int, err error) {
-	r.events, r.deferredBytes = append(r.events, domain.Event{Current: domain.KeyValue{Key: c.key, ModRevision: c.revision}}), 0
+	current := domain.KeyValue{Key: c.key, ModRevision: c.revision}
+	size, err = r.addChange(&versioncache.Change{Event: domain.Event{Current: current}, HasCurrent: c.isTombstone, HasPrevious: c.isCreation})
 	last := len(r.events) - 1
 	event := &r.events[last]
-	err = r.readVersions(c, event)
-	size = GetItemSize(&event.Current) + GetItemSize(&event.Previous) + r.deferredBytes
 	if err != nil || last == 0 || r.events[last-1].Current.ModRevision != c.revision {
 		return size, err
 	}
@@ -36,8 +49,12 @@ func (r *eventReader) addEvent(c change) (size int, err error) {
 	return size, err
 }
 
-func (r *eventReader) readVersions(c change, event *domain.Event) (err error) {
-	hasCurrent, hasPrevious := c.isTombstone, c.isCreation || r.omitsPrevious
+// readVersions completes event, which is the last one.
+func (r *eventReader) readVersions(event *domain.Event, hasCurrent, hasPrevious bool) (err error) {
+	if hasCurrent && hasPrevious {
+		return nil
+	}
+	c := change{key: event.Current.Key, revision: event.Current.ModRevision}
 	// The cache may report a key as absent whose versions have been discarded since versions was opened.
 	cached := r.store.cache.NewKey(c.key)
 	if !hasCurrent {

@@ -46,6 +46,7 @@ func (s *testStore) openDatabase() {
 	require.NoError(s.t, err)
 	s.Store, err = Open(db, s.options)
 	require.NoError(s.t, err)
+	s.SetHistoryEnabled(s.options.Cache != nil)
 }
 
 func (s *testStore) closeDatabase() {

@@ -6,6 +6,7 @@
 // A change holds its revision and key but no value: an event is read from the two versions. Committed changes arrive
 // in revision order and form segments, each with one index record per scope (a type or a namespace), which a watch of
 // that scope follows. Moved and restored changes arrive in any order, so they have a second log. Readers merge the two.
+// A store may also keep its latest appended changes in memory: see SetHistoryEnabled.
 //
 // # Counts
 //
@@ -68,6 +69,7 @@ type Store struct {
 	db            *engine.DB
 	layout        keyspace.Layout
 	cache         versioncache.Partitions
+	history       *versioncache.History
 	load          cacheLoad
 	blockKeyCount int
 
@@ -113,7 +115,8 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.edges.Store(&edgeCounts{})
 	s.summaries.publishBlocks(&s.blocks)
-	s.cache = cmp.Or(options.Cache, &versioncache.Cache{}).AddPartitions()
+	cache := cmp.Or(options.Cache, &versioncache.Cache{})
+	s.cache, s.history = cache.AddPartitions(), cache.AddHistory()
 	db.SetBulkReads(s.cache.HasCapacity())
 	if failpoint.IsEnabled("cache-answers-absence-before-its-load") {
 		s.finishLoad()
@@ -125,7 +128,10 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 }
 
 // ReleaseCache returns the store's memory to its Cache. The store remains usable without it.
-func (s *Store) ReleaseCache() { s.cache.Release() }
+func (s *Store) ReleaseCache() {
+	s.history.SetEnabled(false)
+	s.cache.Release()
+}
 
 func (s *Store) loadMetadata() (err error) {
 	v := view{db: s.db}

@@ -28,5 +28,8 @@ func VerifyRecord(verifier *payload.Verifier, recordKey, recordValue []byte) err
 // EncodeRecordKey returns the key of the database record that holds version.
 func EncodeRecordKey(version *domain.KeyValue) []byte { return appendRecordKey(nil, version) }
 
-// EvictKey removes key from the cache. It is safe on any goroutine.
-func (s *Store) EvictKey(key string) { s.cache.NewKey(key).EvictKey() }
+// EvictKey removes key from the cache, and empties the history, which has no index by key. It is safe on any goroutine.
+func (s *Store) EvictKey(key string) {
+	s.cache.NewKey(key).EvictKey()
+	s.history.DiscardChanges(maxRevision)
+}

@@ -28,6 +28,8 @@ type pendingVersion struct {
 	domain.StoredVersion
 	// previous is the index of the key's preceding pending version, or -1.
 	previous int
+	// replaced is the key's preceding version, whose Value may be missing.
+	replaced latestVersion
 }
 
 // writerScratch holds the buffers that successive Writers reuse.
@@ -218,6 +220,9 @@ func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) 
 			return w.finishCall(err)
 		}
 	}
+	if w.lookup.Value == nil {
+		w.lookup.Value = previous.Value
+	}
 	w.addVersion(&version, &w.lookup)
 	w.deadlines.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
 	w.changeLog.logAppend(&version.KeyValue, &w.lookup.KeyValue, w.BoundsSegmentBytes)
@@ -238,7 +243,7 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 		index = -1
 	}
 	w.latest[version.Key] = len(w.pending)
-	w.pending = append(w.pending, pendingVersion{*version, index})
+	w.pending = append(w.pending, pendingVersion{*version, index, *previous})
 }
 
 func (w *Writer) setVersionRecord(version *domain.StoredVersion) {
@@ -269,9 +274,11 @@ func (w *Writer) Commit() error {
 	if w.isStateDirty {
 		s.compaction.Store(s.state.getCompaction())
 	}
+	w.trimHistory()
 	if err := w.batch.Commit(); err != nil {
 		return w.setError(err)
 	}
+	w.updateHistory()
 	w.updateCache()
 	s.publishBlocks()
 	s.indexes.PublishState()

@@ -1,4 +1,4 @@
-// Package versioncache keeps the latest versions of keys in memory, for the stores of package mvcc on one node.
+// Package versioncache keeps the latest versions of keys, and the latest changes, in memory, for the stores of package mvcc on one node.
 //
 // A store tells its Partitions of every committed write. A lookup therefore returns the right version or misses, and
 // after a load it also answers for absent keys. Entries lie in slabs without pointers, which the garbage collector
@@ -39,6 +39,12 @@ type Cache struct {
 	mutex      sync.Mutex
 	tables     []*cacheTable
 	tableCount atomic.Int64
+
+	// historyMutex guards histories, which has the enabled ones, and is acquired before History.mutex.
+	historyMutex sync.Mutex
+	histories    []*History
+	// historySize is the part of currentSize that they take.
+	historySize atomic.Int64
 }
 
 // Statistics are the gauges of a Cache, in bytes.
