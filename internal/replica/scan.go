@@ -78,15 +78,19 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 			}
 			elapsed = r.state.Elapsed
 		}
+		historyStart, hasHistory := r.store.GetHistoryStart()
+		if !hasHistory && r.leader != nil {
+			historyStart = max(r.closed, 1) // The next change starts the history.
+		}
 		return func() (wire.ShardReply, error) {
 			if through <= request.After {
-				return &wire.ChangesReply{Through: request.After}, nil
+				return &wire.ChangesReply{Through: request.After, HistoryStart: historyStart}, nil
 			}
 			reply, err := r.store.ReadChanges(request, through)
 			if errors.Is(err, mvcc.ErrRevisionTooLarge) {
 				return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.After + 2}, nil
 			} else if err == nil {
-				reply.Elapsed, reply.Hidden = elapsed, hidden
+				reply.Elapsed, reply.Hidden, reply.HistoryStart = elapsed, hidden, historyStart
 			}
 			return reply, err
 		}, nil

@@ -216,6 +216,8 @@ type ChangesReply struct {
 	// An unfinished one ends at Through+1.
 	Elapsed time.Duration
 	Hidden  []HiddenInterval
+	// HistoryStart, if positive, is the lowest After that the replica serves from memory. It affects only the choice of a replica.
+	HistoryStart domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -228,6 +230,9 @@ func (m *ChangesReply) Code(c *codec.Codec) {
 	if c.RequireVersion(codec.Version6, m.Elapsed != 0 || len(m.Hidden) > 0) {
 		codec.CodeInt(c, &m.Elapsed)
 		codec.CodeList(c, &m.Hidden, (*HiddenInterval).Code)
+	}
+	if c.HasVersion(codec.Version7) {
+		codec.CodeInt(c, &m.HistoryStart)
 	}
 }
 

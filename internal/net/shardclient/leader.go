@@ -1,9 +1,11 @@
 package shardclient
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
@@ -32,6 +34,8 @@ type shardState struct {
 	operations list.List
 	monitor    *eventloop.Timer
 	rotation   int
+	// historyStart is wire.ChangesReply.HistoryStart of the leader of term, or zero until that has replied.
+	historyStart domain.Revision
 	// waiting holds the new operations that exceed window, or the limit of largeBytes. Unless it is
 	// empty, one of those is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[groupKey, *operation]
@@ -103,13 +107,17 @@ func (s *shardState) observeReplicaResult(node domain.NodeID, message wire.Messa
 		// failure no sooner than this client.
 		if header.Term > s.term {
 			s.recordContact(true)
-			s.latency = 0
+			s.latency, s.historyStart = 0, 0
 		}
 		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)
 		s.client.wakes.Broadcast()
 	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
 		s.forgetLeader()
+	}
+	if changes, isChanges := reply.(*wire.ChangesReply); isChanges && node == s.leader && header.Status == wire.StatusOK {
+		// The leader of an older release has no history in memory.
+		s.historyStart = cmp.Or(changes.HistoryStart, cluster.MaxRevision)
 	}
 	return reply
 }

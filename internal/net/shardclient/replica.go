@@ -28,12 +28,13 @@ func (c *Client) GetKnownLeader(shard domain.ShardID) domain.NodeID { return c.g
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
 // calls rotate over the replicas with a working direct link, or else with a relay. It returns one of avoided only if no other node answers.
 func (c *Client) SelectReplica(shard domain.ShardID, avoided ...domain.NodeID) domain.NodeID {
-	return c.getShard(shard).selectReplica(false, 0, avoided)
+	return c.getShard(shard).selectReplica(false, 0, 0, avoided)
 }
 
 // selectReplica rotates over the healthiest replicas. The first attempt of a scan goes to the one of them with the fewest
-// open pages. The leader counts as having one more. With a nonzero affinity, all gateways choose the same one instead.
-func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided []domain.NodeID) (selected domain.NodeID) {
+// open pages. The leader counts as having one more. With a nonzero affinity, all gateways choose the same one instead,
+// and otherwise preferred, unless that is zero.
+func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, preferred domain.NodeID, avoided []domain.NodeID) (selected domain.NodeID) {
 	c := s.client
 	shard := c.view.GetState().FindShard(s.id)
 	if shard == nil {
@@ -58,6 +59,8 @@ func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided
 		load := 0
 		if isFirstAttempt && affinity != 0 {
 			load = (position + int(affinity>>40)) % len(shard.Replicas)
+		} else if isFirstAttempt && node == preferred {
+			load = -1
 		} else if isFirstAttempt {
 			if load = c.bulk.openCounts[node]; node == s.leader {
 				load++
@@ -68,6 +71,14 @@ func (s *shardState) selectReplica(isFirstAttempt bool, affinity uint64, avoided
 		}
 	}
 	return selected
+}
+
+// findHistoryNode returns the leader if it probably serves request from memory, for a tenth of the CPU time, and otherwise zero.
+func (s *shardState) findHistoryNode(request wire.ShardRequest) domain.NodeID {
+	if changes, isChanges := request.(*wire.ChangesRequest); isChanges && changes.Hint == nil && changes.After >= s.historyStart {
+		return s.leader
+	}
+	return 0
 }
 
 // Scan reads from the owner of request.Span.Start, and returns the part of the span that the reply
@@ -169,7 +180,7 @@ type replicaResult struct {
 func (s *shardState) callReplica(task *eventloop.Task, scan *scanAttempts, retry eventloop.Retry, failedNodes [2]domain.NodeID) replicaResult {
 	isFirstAttempt := retry == eventloop.Retry{}
 	loop, call := s.client.loop, s.client.bulk.newCall(scan.request)
-	node := s.selectReplica(isFirstAttempt, call.affinity, failedNodes[:])
+	node := s.selectReplica(isFirstAttempt, call.affinity, s.findHistoryNode(scan.request), failedNodes[:])
 	pages := call.getPageQueue(node)
 	var pageItem *flowcontrol.Item[bulkFlow, func()]
 	var queueTimer *eventloop.Timer
@@ -186,7 +197,7 @@ func (s *shardState) callReplica(task *eventloop.Task, scan *scanAttempts, retry
 		}
 		send := func() {
 			if queueTimer.Stop(); call.hasWaited || (pageItem != nil && loop.GetPath(node).IsSilent()) {
-				node = s.selectReplica(isFirstAttempt, call.affinity, failedNodes[:])
+				node = s.selectReplica(isFirstAttempt, call.affinity, s.findHistoryNode(scan.request), failedNodes[:])
 			}
 			s.sendAttempt(scan, call, node, retry, resolve)
 		}

@@ -42,6 +42,7 @@ var hazards = []hazard{
 	{name: "cache-keeps-cleared-span"},
 	{name: "cache-answers-absence-before-its-load"},
 	{name: "cache-forgets-evicted-keys"},
+	{name: "history-survives-import"},
 	{name: "no-witness-check", fault: "old disk"},
 	{name: "commit-without-attestation", fault: "rollback at any moment"},
 	{name: "relay-confirms-without-witnesses", fault: "rollback at any moment"},
