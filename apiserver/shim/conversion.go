@@ -28,8 +28,9 @@ const (
 
 type converterKey struct{}
 
-// listConverter prepares the responses of the store for upstream's list of a custom resource. A webhook can change labels
-// and fields, so no hint excludes an object that is stored in another version, and upstream would convert those in series.
+// listConverter prepares the responses of the store for upstream's list with a hint, or of a custom resource. Upstream requests
+// pages until it has filled its limit, so the converter ends a list that is slow. A webhook can change labels and fields,
+// so no hint excludes an object that is stored in another version, and upstream would convert those in series.
 type listConverter struct {
 	objectType *storedobject.Type
 	filter     *selector.Selector
@@ -70,9 +71,8 @@ func (c *listConverter) prepareResponse(ctx context.Context, response *pb.RangeR
 		batch := remaining[:min(len(remaining), conversionBatchLength)]
 		remaining = remaining[len(batch):]
 		isRejected := c.convertBatch(ctx, batch)
-		mayStop := c.keyLimit > 0 && c.hasConverted.Load()
-		isPastDeadline = mayStop && time.Now().After(c.deadline)
-		isLastBatch := len(remaining) == 0 || isPastDeadline || mayStop && c.matchCount >= c.keyLimit
+		isPastDeadline = c.keyLimit > 0 && time.Now().After(c.deadline)
+		isLastBatch := len(remaining) == 0 || c.keyLimit > 0 && c.hasConverted.Load() && (isPastDeadline || c.matchCount >= c.keyLimit)
 		for index, keyValue := range batch {
 			if isRejected == nil || !isRejected[index] || isLastBatch && index == len(batch)-1 {
 				kept = append(kept, keyValue)
@@ -92,6 +92,9 @@ func (c *listConverter) prepareResponse(ctx context.Context, response *pb.RangeR
 
 // convertBatch returns nil if no object needs a conversion. Upstream repeats a failed one, and reports its error.
 func (c *listConverter) convertBatch(ctx context.Context, batch []*mvccpb.KeyValue) (isRejected []bool) {
+	if c.objectType.GetCustomAPIVersion() == "" {
+		return nil
+	}
 	objects, plaintexts := make([]*storedobject.Object, len(batch)), make([][]byte, len(batch))
 	for index, keyValue := range batch {
 		objects[index] = storedobject.New(ctx, c.objectType, keyValue.Key, keyValue.Value, keyValue.ModRevision)

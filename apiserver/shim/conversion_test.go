@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -49,6 +50,30 @@ func TestSlowConversionEndsAPageBeforeTheTimeout(t *testing.T) {
 			require.EqualValues(t, 2, response.Count)
 			require.Equal(t, []string{"7", strconv.Itoa(expectedLastKey)}, []string{string(response.Kvs[0].Key), string(response.Kvs[1].Key)})
 			require.Equal(t, limit > 0, converter.lastKey != nil)
+		})
+	}
+}
+
+func TestShortPageOfTheStoreEndsASlowList(t *testing.T) {
+	objectType := &ObjectType{NewObject: func() runtime.Object { return &corev1.Pod{} }}
+	for _, example := range []struct {
+		delay                       time.Duration
+		limit, count, expectedCount int64
+		expectedLastKey             string
+	}{
+		{delay: maxPageTime + 1, limit: 500, count: 2, expectedCount: 1, expectedLastKey: "key"},
+		{delay: maxPageTime + 1, limit: 500, count: 1, expectedCount: 1},
+		{delay: maxPageTime + 1, count: 2, expectedCount: 2},
+		{delay: maxPageTime - 1, limit: 500, count: 2, expectedCount: 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			converter := newListConverter(t.Context(), objectType, storage.SelectionPredicate{Label: labels.SelectorFromSet(labels.Set{"a": "b"}), Limit: example.limit})
+			response := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("key")}}, Count: example.count}
+			time.Sleep(example.delay)
+			converter.prepareResponse(t.Context(), response)
+			require.Len(t, response.Kvs, 1)
+			require.Equal(t, example.expectedCount, response.Count)
+			require.Equal(t, example.expectedLastKey, string(converter.lastKey))
 		})
 	}
 }

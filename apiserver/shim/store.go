@@ -181,7 +181,7 @@ func (s *Store) Get(ctx context.Context, key string, options storage.GetOptions,
 }
 
 func (s *Store) readList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
-	if !options.Recursive || s.Config.ObjectType.GetCustomAPIVersion() == "" {
+	if !options.Recursive || s.Config.ObjectType.GetCustomAPIVersion() == "" && !storeclient.NeedsInterceptors(ctx) {
 		return s.Interface.GetList(ctx, key, options, list)
 	}
 	ctx, cancel := context.WithCancel(ctx)

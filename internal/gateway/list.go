@@ -53,7 +53,7 @@ type ListRequest struct {
 	// have no HeaderRevision, which follows in an empty last chunk.
 	AllowsLateHeader bool
 	// Hint lets the list omit keys, and Limit then counts the others. It is ignored before format version 6, for a
-	// count and for a single key.
+	// count and for a single key. Unless IsStream is set, a response with a Limit may end early, with at least one key and HasMore.
 	Hint *selector.Hint
 }
 
@@ -119,6 +119,8 @@ type List struct {
 	hasPriority bool
 	// hasStarted is set once the list has passed the startQueue.
 	hasStarted bool
+	// pageDeadline, if positive, is when a filtered page ends with the keys that it has.
+	pageDeadline time.Duration
 	// keyBytes is the mean size of the keys in earlier pages, or zero.
 	keyBytes int64
 	isClosed bool
@@ -165,6 +167,8 @@ func (l *List) isLong() bool {
 func (l *List) getNamespace() string {
 	return l.gateway.getState().GetLayout().FindSpanScope(l.request.Span).Namespace
 }
+
+func (l *List) isFiltered() bool { return l.request.Hint != nil }
 
 func (l *List) isSpeculative() bool { return l.sink == nil }
 
@@ -216,6 +220,7 @@ func (l *List) Close() {
 		l.task.Cancel()
 		l.headerFetch.Cancel()
 		l.account.close()
+		l.gateway.starts.releaseTurn(l)
 	}
 }
 
@@ -264,7 +269,7 @@ func (l *List) run(task *eventloop.Task) {
 	}
 	if errors.Is(err, errRestart) {
 		l.restart()
-	} else if err != nil {
+	} else if l.gateway.starts.releaseTurn(l); err != nil {
 		l.fail(err)
 	}
 }

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
@@ -21,7 +24,7 @@ func countFinishedLists(calls []*listCall) (finishedCount int) {
 }
 
 // The lists that finish within a client's timeout must not become fewer when more of them start.
-func TestKnownIssueConcurrentHintedListsAllTimeOut(t *testing.T) {
+func TestConcurrentHintedListsFinishInOrder(t *testing.T) {
 	const clientTimeout, feasibleCount = 5 * time.Second, 20
 	runLists := func(listCount int) int {
 		s := newSyntheticStore(t, Options{ScanConcurrency: 8}, newIncompressibleValue())
@@ -33,11 +36,105 @@ func TestKnownIssueConcurrentHintedListsAllTimeOut(t *testing.T) {
 		return countFinishedLists(calls)
 	}
 	require.Equal(t, feasibleCount, runLists(feasibleCount))
-	var violation error
-	if finishedCount := runLists(10 * feasibleCount); finishedCount < feasibleCount {
-		violation = fmt.Errorf("only %d lists finished", finishedCount)
+	require.GreaterOrEqual(t, runLists(10*feasibleCount), feasibleCount)
+}
+
+// selectorClient lists as a controller does through an API server: it follows pages, and starts again after an error.
+type selectorClient struct {
+	matches                             []string
+	pageCount, errorCount, timeoutCount int
+	isDone                              bool
+}
+
+func (c *selectorClient) requestPage(s *syntheticStore, first, request ListRequest) {
+	const requestTimeout = 60 * time.Second
+	var l *List
+	restart := func() {
+		l.Close()
+		c.matches = nil
+		c.requestPage(s, first, first)
 	}
-	knownissue.ExpectFailure(t, violation, "lists finished")
+	timeout := s.node.Loop.RunAfter(requestTimeout, func() { c.timeoutCount++; restart() })
+	l = s.gateway.StartList(request, func(chunk *Chunk, err error) {
+		if timeout.Stop(); err != nil {
+			c.errorCount++
+			s.node.Loop.Defer(restart)
+			return
+		}
+		for _, keyValue := range selectMatches(request.Hint, chunk.KeyValues) {
+			c.matches = append(c.matches, keyValue.Key)
+		}
+		s.node.Loop.Defer(l.Close)
+		if c.pageCount, c.isDone = c.pageCount+1, !chunk.HasMore; chunk.HasMore {
+			request.Span.Start, request.Revision = chunk.KeyValues[len(chunk.KeyValues)-1].Key+"\x00", syntheticRevision
+			s.node.Loop.Defer(func() { c.requestPage(s, first, request) })
+		}
+	})
+}
+
+func (s *syntheticStore) startSelectorClients(clientCount int, request ListRequest) (clients []*selectorClient) {
+	s.node.Run(func() {
+		for index := range clientCount {
+			clients = append(clients, &selectorClient{})
+			clients[index].requestPage(s, request, request)
+		}
+	})
+	return clients
+}
+
+func (s *syntheticStore) waitForSelectorClients(clients []*selectorClient, hint *selector.Hint, timeout time.Duration) {
+	require.True(s.t, s.RunUntil(timeout, func() bool { return !slices.ContainsFunc(clients, func(c *selectorClient) bool { return !c.isDone }) }))
+	var expected []string
+	for _, keyValue := range selectMatches(hint, s.keyValues) {
+		expected = append(expected, keyValue.Key)
+	}
+	for _, client := range clients {
+		require.Zero(s.t, client.timeoutCount)
+		require.Equal(s.t, expected, client.matches)
+	}
+	s.RunFor(time.Second)
+	s.requireIdle()
+}
+
+func TestStormOfSelectorListsEndsWithoutDiscardedWork(t *testing.T) {
+	const clientCount, workTime = 200, 150 * time.Second
+	for _, limit := range []int64{500, 0} {
+		s, hint := newSyntheticStore(t, Options{}, newIncompressibleValue()), newIntervalHint(1000)
+		s.measureList(ListRequest{Span: podsSpan, Limit: limit, Hint: hint})
+		requiredCount := clientCount * s.blockScanCount
+		s.blockScanInterval, s.blockScanCount = workTime/time.Duration(requiredCount), 0
+		clients := s.startSelectorClients(clientCount, ListRequest{Span: podsSpan, Limit: limit, Hint: hint})
+		s.RunFor(10 * time.Second)
+		require.Less(t, s.measureList(ListRequest{Span: getNamespaceSpan(smallNamespace), Limit: 500, Hint: hint}), time.Second, "a list of one scan")
+		s.waitForSelectorClients(clients, hint, 165*time.Second)
+		// A request that waits repeats only its first scan, which has shown its size. The earliest ones have also read ahead.
+		requestCount := 0
+		for _, client := range clients {
+			requestCount += client.pageCount + client.errorCount
+		}
+		require.LessOrEqual(t, s.blockScanCount, requiredCount+requestCount+s.gateway.admission.getSlotLimit(slotReadAhead), "limit %d", limit)
+		require.Equal(t, limit == 0, slices.ContainsFunc(clients, func(c *selectorClient) bool { return c.errorCount > 0 }))
+	}
+}
+
+func TestFilteredPageEndsBeforeTheRequestTimeout(t *testing.T) {
+	s, hint := newSyntheticStore(t, Options{ScanConcurrency: 1}, newIncompressibleValue()), newIntervalHint(1000)
+	s.scanDelay = 200 * time.Millisecond
+	s.node.Loop.Tuning.Lists.MaxFilteredPageTime = time.Second
+	clients := s.startSelectorClients(1, ListRequest{Span: podsSpan, Limit: 500, Hint: hint})
+	s.waitForSelectorClients(clients, hint, time.Minute)
+	require.Greater(t, clients[0].pageCount, 3)
+	require.Zero(t, clients[0].errorCount)
+}
+
+func TestBlockedFilteredListsHoldNoTurn(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, make([]byte, 10<<10))
+	s.deadShard = 2
+	for client := range ClientID(4) {
+		s.startList(ListRequest{Client: client, Span: keyspace.Span{Start: podsSpan.Start, End: getNamespaceSpan(1).End}, Hint: newIntervalHint(1000)}, 0)
+		s.startList(ListRequest{Client: 4 + client, Span: getNamespaceSpan(2), IsStream: true, Hint: newIntervalHint(1)}, neverRead)
+	}
+	require.Less(t, s.measureList(ListRequest{Client: 8, Span: getNamespaceSpan(3), Hint: newIntervalHint(1000)}), 3*unresponsiveTimeout)
 }
 
 // API priority and fairness gives a long list ten seats, and a point request one.

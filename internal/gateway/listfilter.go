@@ -54,8 +54,8 @@ type filterRange struct {
 type filterReader struct {
 	*listReader
 	ranges []*filterRange
-	// scanCount and matchCount cover all replies.
-	scanCount, matchCount int64
+	// scanCount and matchCount cover all replies, and blockCount those with split keys, which no index has served.
+	scanCount, matchCount, blockCount int64
 	// class is classSmall until a shard has needed a second scan, which an indexed list seldom does.
 	class        scanClass
 	resumeReader func()
@@ -78,6 +78,9 @@ func (r *listReader) readMatches(task *eventloop.Task) error {
 	// Memory that is held for later ranges must not block the first.
 	r.account.releaseReadAhead = func() { f.cancelRanges(1) }
 	for len(f.ranges) > 0 && r.readCount < r.targetCount {
+		if err := f.awaitStart(task); err != nil {
+			return err
+		}
 		if err := f.consumeRange(task); err != nil {
 			return err
 		}
@@ -103,7 +106,15 @@ func (f *filterReader) consumeRange(task *eventloop.Task) error {
 		}
 		first.state = filterScanning
 		f.startReadAhead()
-		result, err := f.scan(task, f.class, f.newRequest(first))
+		request := f.newRequest(first)
+		if f.isPastDeadline() {
+			// A client continues after the last key of a page, so that key records the progress, whether it matches or not.
+			request.Limit, request.Hint = 1, nil
+		}
+		result, err := f.scan(task, f.class, request)
+		if request.Hint == nil && len(result.keyValues) > 0 {
+			f.targetCount = f.readCount + 1
+		}
 		f.account.addBuffered(-result.size)
 		f.finishRange(first, result, err)
 		return err
@@ -132,6 +143,26 @@ func (f *filterReader) consumeRange(task *eventloop.Task) error {
 	return f.checkResponseSize()
 }
 
+// estimateBlockCount returns about the number of scans without an index that the response takes.
+func (f *filterReader) estimateBlockCount() int64 {
+	if f.blockCount == 0 {
+		return 0
+	}
+	remainingCount := float64(len(f.ranges))
+	if f.matchCount > 0 {
+		remainingCount = min(remainingCount, float64(max(f.targetCount-f.matchCount, 0))*float64(f.scanCount)/float64(f.matchCount))
+	}
+	return f.blockCount + int64(remainingCount)
+}
+
+// canEndEarly reports whether the response may have fewer keys than its limit. A client that sets no limit may ignore
+// HasMore, and the two reads of a response in parts must agree.
+func (f *filterReader) canEndEarly() bool { return f.request.Limit > 0 && f.mode == deliverWhole }
+
+func (f *filterReader) isPastDeadline() bool {
+	return f.pageDeadline > 0 && f.gateway.loop.GetTime() >= f.pageDeadline && f.canEndEarly()
+}
+
 func (f *filterReader) newRequest(scanned *filterRange) wire.ScanRequest {
 	return wire.ScanRequest{Span: scanned.span, Limit: f.targetCount - f.readCount, Hint: f.request.Hint}
 }
@@ -147,6 +178,7 @@ func (f *filterReader) finishRange(scanned *filterRange, result scanResult, err 
 	}
 	f.account.addReadAhead(result.size)
 	f.scanCount, f.matchCount = f.scanCount+1, f.matchCount+int64(len(result.keyValues))
+	f.blockCount += int64(min(len(result.splitKeys), 1))
 	var starts []string
 	if result.nextKey != "" {
 		f.class = classRunning
@@ -178,6 +210,8 @@ func (f *filterReader) startReadAhead() {
 	matchesPerScan := float64(f.request.Limit)
 	if f.scanCount > 0 {
 		matchesPerScan = float64(f.matchCount) / float64(f.scanCount)
+	} else if !f.hasStarted && !g.starts.hasFreeTurn() {
+		return // The first reply may send the list to the startQueue.
 	}
 	maxBytes := min(maxSegmentCount*g.admission.getReservation(classRunning), g.admission.getMaxBufferedBytes())
 	runningCount, shardCounts := 0, map[domain.ShardID]int{}
@@ -189,7 +223,7 @@ func (f *filterReader) startReadAhead() {
 	}
 	for index, next := range f.ranges {
 		switch {
-		case missingCount <= 0 || runningCount >= maxFilterScanCount || f.account.readAheadBytes >= maxBytes || next.err != nil:
+		case missingCount <= 0 || runningCount >= maxFilterScanCount || f.account.readAheadBytes >= maxBytes || next.err != nil || f.isPastDeadline():
 			return
 		case next.state == filterScanned:
 			missingCount -= float64(len(next.result.keyValues))

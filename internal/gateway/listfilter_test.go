@@ -46,7 +46,9 @@ func (s *syntheticStore) scanMatches(task *eventloop.Task, request wire.ScanRequ
 	}
 	reply.HasMore = reply.ResumeKey != ""
 	s.scanCount++
-	task.Sleep(syntheticBlockTime)
+	s.blockScanCount++
+	s.idleTime = max(s.idleTime, s.GetTime()) + s.blockScanInterval
+	task.Sleep(s.scanDelay + max(syntheticBlockTime, s.idleTime-s.GetTime()))
 	return reply
 }
 

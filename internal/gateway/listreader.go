@@ -297,7 +297,7 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 	}
 	reply.ConvertDeadlines()
 	result := scanResult{span: scanned, count: reply.Count, pageBytes: reply.PageBytes, splitKeys: reply.SplitKeys}
-	if reply.HasMore && request.Hint != nil {
+	if reply.HasMore && request.Limit > 0 && r.isFiltered() {
 		result.nextKey = reply.GetNextKey()
 	}
 	// Values may decompress to more than was reserved. The surplus is read again.

@@ -53,6 +53,8 @@ type syntheticStore struct {
 	countError int64
 	// scanDelay is added to the duration of every scan.
 	scanDelay time.Duration
+	// All shards together finish at most one scan with a hint in each blockScanInterval, and are busy until idleTime.
+	blockScanInterval, idleTime time.Duration
 	// fetchDelay is added to the duration of every sequencer read.
 	fetchDelay time.Duration
 	// pageBytesFactor multiplies the correct wire.ScanReply.PageBytes.
@@ -66,7 +68,7 @@ type syntheticStore struct {
 	// deletingShard refuses each scan as inside a range deletion.
 	deletingShard domain.ShardID
 
-	scanCount, runningCount, peakRunningCount int
+	scanCount, blockScanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
 	peakUnreservedCount int
 }

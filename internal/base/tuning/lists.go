@@ -20,6 +20,9 @@ type Lists struct {
 	// without a backlog. Production uses false; the simulation reaches that queue with it.
 	LongPageCount         int64
 	AlwaysQueuesLongLists bool
+	// A filtered page ends early if it has no turn MaxTurnWaitTime after its request, or is incomplete after MaxFilteredPageTime.
+	// kshard-apiserver requests no further page for a response after 20 s, and has a timeout of 60 s.
+	MaxTurnWaitTime, MaxFilteredPageTime time.Duration
 	// MaxPageBytes bounds the decoded size of one read from a shard.
 	MaxPageBytes int64
 	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
@@ -44,5 +47,7 @@ func drawLists(random *rand.Rand) Lists {
 		MinPacedBytes:          drawValue(random, 64<<10, 1),
 		MinReplyRate:           drawValue[float64](random, 32<<20, 64<<10),
 		ToleratedQueueTime:     drawValue(random, 6*time.Millisecond, 1),
+		MaxTurnWaitTime:        drawValue(random, 25*time.Second, 5*time.Millisecond),
+		MaxFilteredPageTime:    drawValue(random, 35*time.Second, 5*time.Millisecond),
 	}
 }
