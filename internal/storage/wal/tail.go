@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
@@ -151,7 +152,7 @@ func (t tail) hasIntactBody() bool {
 	}
 	length := min(getPaddedLength(int(dataOffset+metadata.getDataLength())), len(t.data))
 	header := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(length)), t.data[16:recordHeaderSize], []byte(t.salt))
-	checksum := crc32.Update(crc32.Checksum(header, checksumTable), checksumTable, t.data[t.getHeaderSize():length])
+	checksum := crc32c.UpdateChecksum(crc32c.ComputeChecksum(header), t.data[t.getHeaderSize():length])
 	return checksum == binary.LittleEndian.Uint32(t.data[8:]) && t.isInWrittenSector(0, length)
 }
 
@@ -161,7 +162,7 @@ func (t tail) hasFlippedBit(length int) bool {
 	if length > len(t.data) {
 		return false
 	}
-	syndrome := binary.LittleEndian.Uint32(t.data[8:]) ^ crc32.Checksum(t.data[12:length], checksumTable)
+	syndrome := binary.LittleEndian.Uint32(t.data[8:]) ^ crc32c.ComputeChecksum(t.data[12:length])
 	if bits.OnesCount32(syndrome) == 1 {
 		return t.isInWrittenSector(8, length)
 	}
