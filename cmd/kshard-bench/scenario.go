@@ -58,6 +58,8 @@ func addScenarioFlags(command *cobra.Command, c *workload.Config) {
 	flags.DurationVar(&c.RestartAt, "restart-at", c.RestartAt, "time after the start of the load at which all watch streams drop; 0 disables")
 	flags.DurationVar(&c.RestartDowntime, "restart-downtime", c.RestartDowntime, "time until the dropped streams resume")
 	flags.DurationVar(&c.StormAt, "storm-at", c.StormAt, "time after the start of the load at which all watches relist; 0 disables")
+	flags.DurationVar(&c.RollingRestartInterval, "rolling-restart-interval", 0,
+		"make the storm a rolling restart with this time between two API servers, in which a Compact expires half of the watches; needs a short min_retention")
 	flags.BoolVar(&c.StreamsRelists, "stream-relists", false, "relist with RangeStream instead of pages")
 	flags.BoolVar(&c.EndsAfterStorm, "end-after-storm", false, "end the load as soon as every watch is current after the storm")
 }

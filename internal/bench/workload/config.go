@@ -123,6 +123,9 @@ type Config struct {
 	// StormAwaitsExpiry makes the store cause that storm: the watches are disconnected until StormAt, and
 	// the load starts when the store has compacted a change in the range of each. Duration limits that wait.
 	StormAwaitsExpiry bool
+	// RollingRestartInterval, unless it is 0, makes the storm a rolling restart with this time between two API
+	// servers. The watches of half of them expire, which needs a store whose compaction takes effect within Duration.
+	RollingRestartInterval time.Duration
 
 	// HistoryDirectory keeps the history. If it is empty, a temporary directory is used
 	// and is kept only after a violation.
@@ -220,6 +223,10 @@ func (c *Config) validate() error {
 	}
 	for name, value := range map[string]time.Duration{"restart time": c.RestartAt, "storm time": c.StormAt, "list time": c.FullListAt} {
 		require(value < c.Warmup+c.Duration, name, value, "less than warmup + duration")
+	}
+	if c.RollingRestartInterval > 0 {
+		require(c.StormAt > 0, "storm time", c.StormAt, "a positive duration in a rolling restart")
+		require(c.APIServerCount >= 2*c.ProcessCount, "API server count", c.APIServerCount, "at least 2 for each process in a rolling restart")
 	}
 	return errors.Join(problems...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
 	"github.com/rovana-cloud/kshard/internal/bench/etcdconn"
+	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 )
 
 const (
@@ -23,11 +24,14 @@ type LoadReport struct {
 	// ExistingCount is the number of objects that an earlier load or run had created.
 	ExistingCount int64   `json:"existing"`
 	Seconds       float64 `json:"seconds"`
+	// Completion has the times from the start until each range of 128 slots was full.
+	Completion metrics.Latency `json:"completion"`
 }
 
 type loader struct {
 	*session
 	createdCount, existingCount atomic.Int64
+	completion                  metrics.Histogram
 }
 
 // Load creates this process's share of the dataset's objects. It never overwrites, and
@@ -45,7 +49,10 @@ func Load(ctx context.Context, config Config) (*LoadReport, error) {
 	lastLog := time.Now()
 	chunks := l.splitScopes(128)
 	for index := config.ProcessIndex; index < len(chunks) && groupCtx.Err() == nil; index += config.ProcessCount {
-		group.Go(func() error { return l.loadChunk(groupCtx, chunks[index]) })
+		group.Go(func() error {
+			defer func() { l.completion.Record(l.getTime()) }()
+			return l.loadChunk(groupCtx, chunks[index])
+		})
 		if time.Since(lastLog) > progressInterval {
 			lastLog = time.Now()
 			l.logf("%d%%: created %d objects, found %d", 100*index/len(chunks), l.createdCount.Load(), l.existingCount.Load())
@@ -54,7 +61,7 @@ func Load(ctx context.Context, config Config) (*LoadReport, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return &LoadReport{l.createdCount.Load(), l.existingCount.Load(), l.getTime().Seconds()}, ctx.Err()
+	return &LoadReport{l.createdCount.Load(), l.existingCount.Load(), l.getTime().Seconds(), l.completion.Summarize()}, ctx.Err()
 }
 
 func (l *loader) loadChunk(ctx context.Context, chunk keyRange) error {

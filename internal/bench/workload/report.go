@@ -80,6 +80,12 @@ type WatchReport struct {
 	// start of the storm, until each watch reached the revision current at its resumption.
 	RestartCatchUp metrics.Latency `json:"restart_catch_up"`
 	StormRecovery  metrics.Latency `json:"storm_recovery"`
+	// ResumedRecovery covers those of both that needed no list, and ExpiredRecovery those that the store
+	// answered with "compacted". A rolling restart times each watch from the return of its API server.
+	ResumedRecovery metrics.Latency `json:"resumed_recovery"`
+	ExpiredRecovery metrics.Latency `json:"expired_recovery"`
+	// Recoveries is in the order of completion.
+	Recoveries []RecoveryReport `json:"recoveries,omitempty"`
 }
 
 // TimelineEntry covers the operations of one kind and type group that ended in one second.
@@ -144,11 +150,12 @@ func (s *statistics) fillReport(report *Report) {
 		Count: report.Watches.Count, DeliveryRate: getRate(s.deliveryCount.Load()), StreamErrorCount: s.streamErrorCount.Load(),
 		CanceledCount: s.canceledCount.Load(), ExpiredCount: s.expiredCount.Load(), RelistCount: s.relistCount.Load(),
 		RestartCatchUp: s.restartRecovery.Summarize(), StormRecovery: s.stormRecovery.Summarize(),
+		ResumedRecovery: s.resumedRecovery.Summarize(), ExpiredRecovery: s.expiredRecovery.Summarize(),
 	}
 	report.Timeline = s.getTimeline()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report.Errors = maps.Clone(s.errors)
+	report.Errors, report.Watches.Recoveries = maps.Clone(s.errors), s.recoveries
 }
 
 func (s *statistics) getTimeline() (entries []TimelineEntry) {

@@ -156,6 +156,9 @@ func (r *runner) executePhases(ctx context.Context) error {
 	stopRelists()
 	r.relists.Wait()
 	r.watchSet.recordWatchClaims()
+	if err := r.verifyRollingRestart(); err != nil {
+		r.report.Incomplete = append(r.report.Incomplete, err.Error())
+	}
 	return nil
 }
 

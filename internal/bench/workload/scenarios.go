@@ -25,7 +25,11 @@ func (r *runner) startScenarios(ctx context.Context) {
 	}
 	if config.StormAt > 0 {
 		startAt(config.StormAt, func() {
-			r.watchSet.disruptWatches(ctx, 0, &r.statistics.stormRecovery, !config.StormAwaitsExpiry)
+			if config.RollingRestartInterval > 0 {
+				r.runRollingRestart(ctx)
+			} else {
+				r.watchSet.disruptWatches(ctx, 0, &r.statistics.stormRecovery, !config.StormAwaitsExpiry)
+			}
 			if config.OnStormEnd != nil {
 				config.OnStormEnd()
 			}

@@ -64,6 +64,8 @@ type testServer struct {
 	// the revision at which the first stream ended.
 	expiresResumedWatches bool
 	disconnectRevision    int64
+	// resumesUnchangedRanges expires a watch only if it needs a compacted event.
+	resumesUnchangedRanges bool
 }
 
 func startTestServer(t *testing.T) *testServer {
@@ -289,7 +291,11 @@ func (s *testServer) handleWatchRequest(watches serverWatches, request *pb.Watch
 	}
 	id := s.random.Int64()
 	responses = append(responses, &pb.WatchResponse{WatchId: id, Created: true})
-	if create.StartRevision < s.compactRevision || s.injectsFault(faultFalseExpiry) {
+	isCompactedEvent := func(event *mvccpb.Event) bool {
+		return event.Kv.ModRevision >= create.StartRevision && event.Kv.ModRevision < s.compactRevision && containsKey(create.Key, create.RangeEnd, event.Kv.Key)
+	}
+	isExpired := create.StartRevision < s.compactRevision && (!s.resumesUnchangedRanges || slices.ContainsFunc(s.log, isCompactedEvent))
+	if isExpired || s.injectsFault(faultFalseExpiry) {
 		return append(responses, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: s.revision})
 	}
 	watches[id] = create

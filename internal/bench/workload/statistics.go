@@ -72,6 +72,7 @@ type statistics struct {
 	onError     func(message string)
 
 	schedulingLag, socketLag, restartRecovery, stormRecovery metrics.Histogram
+	resumedRecovery, expiredRecovery                         metrics.Histogram
 
 	conflictCount, deliveryCount, unknownCount, retryCount     atomic.Int64
 	streamErrorCount, expiredCount, canceledCount, relistCount atomic.Int64
@@ -81,8 +82,9 @@ type statistics struct {
 	// timeline is indexed by second of completion, then by group.
 	timeline [][][operationLimit]timelineCell
 
-	mutex  sync.Mutex
-	errors map[string]int64
+	mutex      sync.Mutex
+	errors     map[string]int64
+	recoveries []RecoveryReport
 }
 
 func newStatistics(config *Config, data *dataset.Dataset) *statistics {

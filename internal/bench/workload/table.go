@@ -35,6 +35,10 @@ func (r *Report) String() string {
 	}
 	addRecovery("restart:", watches.RestartCatchUp)
 	addRecovery("storm:", watches.StormRecovery)
+	if watches.ExpiredRecovery.Count > 0 {
+		addRecovery("resumed:", watches.ResumedRecovery)
+		addRecovery("expired:", watches.ExpiredRecovery)
+	}
 	for _, list := range r.FullLists[:min(3, len(r.FullLists))] {
 		addLine("full list: %d objects in %d pages, %.2f s; first page %.1f ms, last page %.1f ms",
 			list.ObjectCount, list.PageCount, list.Seconds, list.FirstPageMS, list.LastPageMS)

@@ -22,10 +22,8 @@ type watch struct {
 	// skipsProgress is set if the watch was created while a progress request was
 	// unanswered: in etcd, the created response can overtake that older answer.
 	skipsProgress bool
-	// recovery, if not nil, receives the time from disruptedAt until the watch is
-	// established and has reached targetRevision.
-	recovery       *metrics.Histogram
-	disruptedAt    time.Duration
+	// recovery is not nil from a disruption until the watch is established and has reached targetRevision.
+	recovery       *watchRecovery
 	targetRevision int64
 }
 
@@ -145,6 +143,9 @@ func (s *watchStream) relistLocked(w *watch) {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				w.validator, w.isRelisting = checker.NewWatchValidator(&r.collector, w.bounds.Span, result.Revision), false
+				if w.recovery != nil {
+					w.recovery.list, w.recovery.listedAt = result, r.getTime()
+				}
 				s.establishLocked(w)
 				return
 			}
@@ -170,6 +171,9 @@ func (s *watchStream) handleMessageLocked(message []byte) {
 	case response.Created:
 		w, s.pending = s.pending[0], s.pending[1:]
 		s.active[response.WatchID], w.skipsProgress = w, s.awaitsProgress
+		if w.recovery != nil {
+			w.recovery.createdAt = s.runner.getTime()
+		}
 		if len(s.pending) > 0 {
 			s.stream.Send(s.encodeCreateLocked())
 		}
@@ -200,6 +204,9 @@ func (s *watchStream) handleCancelLocked(w *watch) {
 	}
 	s.stream.Send(etcdconn.EncodeWatchCancel(s.response.WatchID))
 	s.runner.statistics.expiredCount.Add(1)
+	if w.recovery != nil {
+		w.recovery.isExpired = true
+	}
 	s.runner.recordExpiry(s.store, w.bounds, w.validator.GetRevision()+1)
 	s.relistLocked(w)
 }
@@ -235,7 +242,7 @@ func (s *watchStream) handleUpdateLocked(w *watch) {
 
 func (s *watchStream) checkRecovery(w *watch) {
 	if w.recovery != nil && w.validator.GetRevision() >= w.targetRevision {
-		w.recovery.Record(s.runner.getTime() - w.disruptedAt)
+		s.runner.statistics.recordRecovery(w.bounds, w.recovery, s.runner.getTime())
 		w.recovery = nil
 	}
 }

@@ -75,7 +75,7 @@ func (set *watchSet) disruptWatches(ctx context.Context, downtime time.Duration,
 	set.visitStreams(func(s *watchStream) {
 		s.reconnectLocked(downtime)
 		for _, w := range s.watches {
-			w.recovery, w.disruptedAt, w.targetRevision = recovery, now+downtime, 0
+			w.recovery, w.targetRevision = &watchRecovery{histogram: recovery, disruptedAt: now + downtime}, 0
 		}
 		if mustRelist {
 			s.relistAllLocked()
