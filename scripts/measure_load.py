@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs the reference load against `kshard dev` on one machine, and prints a summary of each scenario.
 
-It starts the cluster, fills it unless the data directory exists, and runs the scenarios in order. The exit status is
-that of the first kshard-bench run that fails. docs/performance.md has the results.
+It starts the cluster, fills it unless the data directory exists, and runs the scenarios in order. The second run of a
+scenario is named NAME-2. The exit status is that of the first kshard-bench run that fails.
+docs/performance.md has the results.
 """
 
 import argparse
@@ -11,46 +12,52 @@ import json
 import mmap
 import multiprocessing
 import os
-import re
 import shlex
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from datetime import datetime
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
-from typing import Any
 
-Report = dict[str, Any]
+sys.path.append(str(Path(__file__).resolve().with_name("cluster")))
+
+from timeline import Report
+
+from load_breakdown import print_fill_breakdown, print_load_breakdown
+from load_sampler import Sampler, read_metrics_addresses
+from load_summary import (
+    FAULT_SECOND,
+    RETURN_SECOND,
+    START_LEAD_SECONDS,
+    STOP_LEAD_SECONDS,
+    print_cold_start,
+    print_fault,
+    print_moves,
+    print_summary,
+)
 
 SCENARIO_FLAGS = {
     "steady": [],
     "storm": ["--storm-at", "10s", "--page-size", "500", "--end-after-storm"],
     "storm-stream": ["--storm-at", "10s", "--stream-relists", "--list-timeout", "5m", "--end-after-storm"],
+    "rolling-restart": ["--storm-at", "10s", "--rolling-restart-interval", "1s", "--end-after-storm"],
     "list": ["--list-type", "pods", "--list-page-size", "5000"],
     "move": [],
     "cold-start": [],
     "kill": [],
     "pause": [],
 }
+# The min_retention during a rolling restart, whose only Compact call would otherwise take effect after 30 minutes.
+ROLLING_RESTART_RETENTION = "5s"
 # The move of events starts at this second of the load, and that of leases after it.
 MOVE_START_SECOND = 10
-# In a cold start, the nodes stop and start this many seconds before the load.
-STOP_LEAD_SECONDS, START_LEAD_SECONDS = 12, 2
-# The node that leads the pods is killed or paused at the first of these seconds of the load, and returns at the second.
-FAULT_SECOND, RETURN_SECOND = 12, 22
-SLO_MILLISECONDS = {"read": 25, "write": 50, "write_to_watcher": 50}
-POINT_OPERATIONS = {"read": "read", "write": "write", "write_to_watcher": "watcher"}
 # The memory that the nodes, their files and the generator use for each object of the dataset.
 TOUCHED_BYTES_PER_OBJECT = 20_000
-SAMPLE_INTERVAL_SECONDS = 0.25
-CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+POLL_INTERVAL_SECONDS = 0.25
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -76,6 +83,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--port", type=int, default=23790, help="port of the first gateway")
     add("--server-flags", type=shlex.split, default=[], help="further flags of `kshard dev`, as --server-flags='...'")
     add("--run-flags", type=shlex.split, default=[], help="further flags of `kshard-bench run`")
+    add("--breakdown", action="store_true", help="print where the time of each phase goes, before each summary")
     add("--during", help="shell command to start with each load; it gets ENDPOINTS, DATA_DIRECTORY and SCENARIO")
     return parser.parse_args()
 
@@ -103,161 +111,6 @@ def touch_memory(byte_count: int) -> None:
         process.start()
     for process in processes:
         process.join()
-
-
-@dataclass
-class CpuSample:
-    unix_time: float
-    # The CPU seconds of the servers' CPUs ("busy", from an arbitrary origin), of each role without restarted nodes,
-    # and that the host withheld from all CPUs ("stolen").
-    seconds: dict[str, float]
-
-
-def take_cpu_sample(server_cpus: set[int], nodes: list[Report]) -> CpuSample:
-    """Derives the busy time from the idle time, which the kernel measures. It only samples user and system time, and
-    at 250 Hz those samples all fall on one phase of kshard's tick of 4 ms."""
-    ticks = Counter(busy=round(time.monotonic() * CLOCK_TICKS_PER_SECOND * len(server_cpus)))
-    for name, *fields in (line.split() for line in Path("/proc/stat").read_text().splitlines()):
-        if name.startswith("cpu") and name != "cpu":
-            _user, _nice, _system, idle, iowait, _irq, _softirq, steal = map(int, fields[:8])
-            ticks["stolen"] += steal
-            ticks["busy"] -= idle + iowait + steal if int(name[3:]) in server_cpus else 0
-    for node in nodes:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A killed node keeps its last count.
-            fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
-            node["ticks"] = int(fields[11]) + int(fields[12])
-        ticks[node["roles"][0]] += node.get("ticks", 0)
-    return CpuSample(time.time(), {name: count / CLOCK_TICKS_PER_SECOND for name, count in ticks.items()})
-
-
-def format_cores(report: Report, samples: list[CpuSample]) -> str:
-    start = datetime.fromisoformat(report["start_time"]).timestamp() + report["warmup_seconds"]
-    window = [sample for sample in samples if start <= sample.unix_time <= start + report["measured_seconds"]]
-    first, last = window[0], window[-1]
-    cores = {
-        name: (last.seconds[name] - first.seconds[name]) / (last.unix_time - first.unix_time) for name in last.seconds
-    }
-    # Time that the host withholds from a waking CPU counts as both idle and stolen, which makes "busy" too low.
-    busy = max(cores.pop("busy"), sum(cores.values()) - cores["stolen"])
-    return f"cores {busy:.1f} (" + ", ".join(f"{name} {value:.1f}" for name, value in sorted(cores.items())) + ")"
-
-
-def compute_p99(counts: Counter[int]) -> int:
-    remaining = counts.total() * 0.99
-    for milliseconds in sorted(counts):
-        if (remaining := remaining - counts[milliseconds]) <= 0:
-            return milliseconds
-    return 0
-
-
-def count_latencies(report: Report, operation: str) -> defaultdict[int, Counter[int]]:
-    """Returns the number of successes for each second of the load and each latency in milliseconds."""
-    counts_by_second: defaultdict[int, Counter[int]] = defaultdict(Counter)
-    for entry in report["timeline"]:
-        if entry["operation"] == operation and entry["second"] < report["warmup_seconds"] + report["measured_seconds"]:
-            counts = entry.get("latency_counts", {})
-            counts_by_second[entry["second"]].update({int(key): count for key, count in counts.items()})
-    return counts_by_second
-
-
-def format_operation(report: Report, operation: str) -> str:
-    counts_by_second = count_latencies(report, operation)
-    seconds = sorted(((compute_p99(counts), second) for second, counts in counts_by_second.items()), reverse=True)
-    worst = " ".join(f"{p99}@{second}" for p99, second in seconds[:3])
-    row = report["operations"][operation]
-    return (
-        f"{POINT_OPERATIONS[operation]:7} p50 {row['p50_ms']:.1f} p99 {row['p99_ms']:.1f} max {row['max_ms']:.0f}; "
-        f"p99 of the median second {seconds[len(seconds) // 2][0]}, worst {worst}"
-    )
-
-
-def print_summary(scenario: str, report: Report, samples: list[CpuSample]) -> None:
-    operations, storm = report["operations"], report["watches"]["storm_recovery"]
-    lags = ", ".join(
-        f"{kind} {report[kind + '_lag']['p99_ms']:.2f}/{report[kind + '_lag']['max_ms']:.0f}"
-        for kind in ("scheduling", "socket")
-    )
-    print(f"{scenario}: {report['measured_seconds']:.0f} s, {format_cores(report, samples)}")
-    for operation in POINT_OPERATIONS:
-        if operation in operations:
-            print(" ", format_operation(report, operation))
-    if storm["count"]:
-        longest_relist = operations.get("relist", {}).get("max_ms", 0)
-        print(
-            f"  storm   {storm['count']} current; p50 {storm['p50_ms'] / 1e3:.1f} s, "
-            f"p99 {storm['p99_ms'] / 1e3:.1f} s, "
-            f"last {storm['max_ms'] / 1e3:.1f} s; longest relist {longest_relist / 1e3:.1f} s"
-        )
-    if lists := report.get("full_lists"):
-        durations = " ".join(f"{entry['seconds']:.1f}" for entry in lists[:8])
-        print(f"  lists   {lists[0]['objects']} objects in {lists[0]['pages']} pages: {durations} s")
-    print(
-        f"  generator {report['generator_cores']:.1f} cores, lag p99/max {lags}; "
-        f"failed {sum(row['errors'] for row in operations.values())}, "
-        f"violations {report['check']['violation_count']}, incomplete {len(report.get('incomplete', []))}",
-        flush=True,
-    )
-
-
-def format_window(report: Report, seconds: range) -> str:
-    latencies = [count_latencies(report, operation) for operation in POINT_OPERATIONS]
-    p99s = [compute_p99(sum((counts[second] for second in seconds), Counter())) for counts in latencies]
-    failed_count = sum(entry["errors"] for entry in report["timeline"] if entry["second"] in seconds)
-    return f"p99 {'/'.join(map(str, p99s))}, failed {failed_count}"
-
-
-def print_moves(report: Report, data_directory: Path) -> None:
-    """Prints each move that the controller has logged during the load, with the latencies of its seconds."""
-    load_time = datetime.fromisoformat(report["start_time"]).timestamp()
-    pattern = (
-        r'time=(\S+) .*"moved a span".* span="\[\\"(\S+)\\",.* copied_bytes=(\d+) copy=(?:(\d+)m(?!s))?([\d.]+)(m?)s'
-    )
-    logs = "".join(path.read_text() for path in data_directory.glob("nodes/*/node.log"))
-    for end_time, prefix, byte_count, minutes, number, unit_prefix in re.findall(pattern, logs):
-        duration = 60 * int(minutes or 0) + float(number) / (1000 if unit_prefix else 1)
-        end, megabytes = datetime.fromisoformat(end_time).timestamp() - load_time, int(byte_count) / 1e6
-        if end > 0:
-            window = format_window(report, range(int(end - duration), int(end) + 1))
-            window += "; it outlasted the load" if end > report["measured_seconds"] else ""
-            print(
-                f"  move    {prefix} {megabytes:.0f} MB in seconds {end - duration:.1f} to {end:.1f}, "
-                f"{megabytes / duration:.0f} MB/s; {window}"
-            )
-
-
-def find_slow_seconds(report: Report) -> set[int]:
-    """Returns the seconds of the load that have a failed request or miss the SLO."""
-    seconds = range(int(report["measured_seconds"]))
-    slow_seconds = {entry["second"] for entry in report["timeline"] if entry["errors"]}
-    for operation, limit in SLO_MILLISECONDS.items():
-        counts = count_latencies(report, operation)
-        slow_seconds |= {second for second in seconds if not 0 < compute_p99(counts[second]) <= limit}
-    return slow_seconds
-
-
-def print_fault(report: Report) -> None:
-    """Prints the longest read and write while the node is absent, and each later second that misses the SLO."""
-    entries = [entry for entry in report["timeline"] if FAULT_SECOND <= entry["second"] < RETURN_SECOND]
-    read, write = (max(row["max_ms"] for row in entries if row["operation"] == name) for name in ("read", "write"))
-    absent, returned = range(FAULT_SECOND + 1, RETURN_SECOND), range(RETURN_SECOND, int(report["measured_seconds"]))
-    print(f"  fault   longest read {read:.0f}, write {write:.0f}")
-    for name, seconds in (("absent", absent), ("back", returned)):
-        slow_seconds = sorted(find_slow_seconds(report).intersection(seconds))
-        print(f"  {name:7} {format_window(report, seconds)}; seconds outside the SLO {slow_seconds}")
-
-
-def print_cold_start(report: Report) -> None:
-    """Prints times from the start of the nodes. "Within the SLO" needs 3 consecutive seconds."""
-    seconds = range(int(report["measured_seconds"]))
-    failed_seconds = {entry["second"] for entry in report["timeline"] if entry["errors"]}
-    slow_seconds = find_slow_seconds(report)
-    recovery = next((first for first in seconds[:-2] if slow_seconds.isdisjoint(range(first, first + 3))), None)
-    failures = (
-        f"the last failure after {START_LEAD_SECONDS + max(failed_seconds) + 1} s" if failed_seconds else "no failure"
-    )
-    within_slo = "never" if recovery is None else f"after {START_LEAD_SECONDS + recovery} s"
-    window = format_window(report, seconds[5 - START_LEAD_SECONDS :])
-    print(f"  start   {failures}; within the SLO {within_slo}; from 5 s on, {window}")
 
 
 def evict_files(directory: Path) -> None:
@@ -301,6 +154,22 @@ class Cluster:
             yield
         finally:
             self.stop_nodes()
+
+    @contextlib.contextmanager
+    def shorten_retention(self) -> Iterator[None]:
+        previous = json.loads(self.run_admin_command("settings", "--output", "json"))["min_retention"]
+        self.run_admin_command("settings", "--min-retention", ROLLING_RESTART_RETENTION)
+        try:
+            yield
+        finally:
+            self.run_admin_command("settings", "--min-retention", previous)
+
+    def create_sampler(self, status: Report) -> Sampler:
+        options = self.options
+        addresses = read_metrics_addresses(self.data_directory / "cluster.yaml") if options.breakdown else None
+        return Sampler(
+            status["nodes"], addresses, parse_cpu_list(options.server_cpus), parse_cpu_list(options.generator_cpus)
+        )
 
     def restart_nodes(self, load_time: float) -> None:
         """Restarts all nodes with none of their files in the page cache. A sleep fails if its end has passed."""
@@ -354,9 +223,14 @@ class Cluster:
         if self.options.pod_shards > 1:
             self.split_pods()
         command = [*self.generator, "load", *self.dataset_flags, "--concurrency", "2048", "--endpoints", self.endpoints]
-        subprocess.run(command, check=True, stdout=sys.stderr)
+        start = time.time()
+        with self.create_sampler(json.loads(self.run_admin_command("status", "--output", "json"))) as sampler:
+            report = json.loads(subprocess.check_output([*command, "--output", "json"]))
+        print(f"created {report['created']} objects in {report['seconds']:.1f} s", file=sys.stderr)
+        if self.options.breakdown:
+            print_fill_breakdown(report, sampler, start)
 
-    def run_scenario(self, scenario: str, report_directory: Path) -> int:
+    def run_scenario(self, scenario: str, run_name: str, report_directory: Path) -> int:
         options = self.options
         duration = options.storm_timeout if "--storm-at" in SCENARIO_FLAGS[scenario] else options.duration
         command = [*self.generator, "run", *self.dataset_flags, "--endpoints", self.endpoints, "--api-servers", "20"]
@@ -365,10 +239,13 @@ class Cluster:
         command += ["--output", "json", *SCENARIO_FLAGS[scenario], *options.run_flags]
         command += ["--start-delay", f"{options.start_delay}s"] if scenario == "cold-start" else []
         status = json.loads(self.run_admin_command("status", "--output", "json"))
-        report_path, log_path = report_directory / f"{scenario}.json", report_directory / f"{scenario}.log"
-        variables = {"ENDPOINTS": self.endpoints, "DATA_DIRECTORY": str(self.data_directory), "SCENARIO": scenario}
-        samples, companion, action, has_load_started = [], None, None, False
+        report_path, log_path = report_directory / f"{run_name}.json", report_directory / f"{run_name}.log"
+        variables = {"ENDPOINTS": self.endpoints, "DATA_DIRECTORY": str(self.data_directory), "SCENARIO": run_name}
+        companion, action, has_load_started = None, None, False
         with report_path.open("w") as output, log_path.open("w") as log, contextlib.ExitStack() as cleanup:
+            if scenario == "rolling-restart":
+                cleanup.enter_context(self.shorten_retention())
+            sampler = cleanup.enter_context(self.create_sampler(status))
             # The history stays in memory, because on the cluster's disk it would delay each fsync.
             process = subprocess.Popen(command, stdout=output, stderr=log, env=os.environ | {"TMPDIR": "/dev/shm"})
             executor = cleanup.enter_context(ThreadPoolExecutor())
@@ -376,7 +253,6 @@ class Cluster:
             if scenario == "cold-start":
                 action = executor.submit(self.restart_nodes, time.time() + options.start_delay)
             while process.poll() is None:
-                samples.append(take_cpu_sample(parse_cpu_list(options.server_cpus), status["nodes"]))
                 if not has_load_started and (has_load_started := "starting the load" in log_path.read_text()):
                     if options.during:
                         companion = subprocess.Popen(options.during, shell=True, env=os.environ | variables)
@@ -384,20 +260,25 @@ class Cluster:
                         action = executor.submit(self.move_busy_types, status)
                     if scenario in ("kill", "pause"):
                         action = executor.submit(self.interrupt_leader, scenario, log_path.stat().st_mtime)
-                time.sleep(SAMPLE_INTERVAL_SECONDS)
+                time.sleep(POLL_INTERVAL_SECONDS)
         if action:
             action.result()
         if companion:
             companion.wait()
         if process.returncode != 0:
             print(log_path.read_text()[-600:], file=sys.stderr)
-        if report := report_path.read_text():
-            print_summary(scenario, json.loads(report), samples)
-            print_moves(json.loads(report), self.data_directory)
+        if report := json.loads(report_path.read_text() or "{}"):
+            if options.breakdown:
+                print_load_breakdown(run_name, report, sampler)
+            print_summary(run_name, report, sampler)
+            print_moves(report, self.data_directory)
+            if scenario == "rolling-restart":
+                print(f"  setting min_retention was {ROLLING_RESTART_RETENTION} instead of the default")
             if scenario == "cold-start":
-                print_cold_start(json.loads(report))
+                print_cold_start(report)
             if scenario in ("kill", "pause"):
-                print_fault(json.loads(report))
+                print_fault(report)
+            sys.stdout.flush()
         return process.returncode
 
 
@@ -414,7 +295,11 @@ def main() -> int:
         with cluster.run_nodes():
             if needs_fill:
                 cluster.fill_store()
-            statuses = [cluster.run_scenario(scenario, report_directory) for scenario in options.scenarios]
+            statuses = []
+            for index, scenario in enumerate(options.scenarios):
+                run_count = options.scenarios[: index + 1].count(scenario)
+                run_name = scenario if run_count == 1 else f"{scenario}-{run_count}"
+                statuses.append(cluster.run_scenario(scenario, run_name, report_directory))
     return next((status for status in statuses if status != 0), 0)
 
 

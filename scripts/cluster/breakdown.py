@@ -75,18 +75,30 @@ def format_time_shares(role: str, usages: list[Sample]) -> str:
     return f"{role}, {node_cores:.1f} cores: {shares}; {queues}; {traffic} in {sum_rates('peer_writes'):.0f} writes/s"
 
 
+def format_stage_means(usages: list[Sample]) -> str:
+    """Describe the mean duration of each stage of a request over usages, in milliseconds."""
+    totals: Sample = defaultdict(float)
+    for usage in usages:
+        for key, value in usage.items():
+            totals[key] += value
+    stages = [key.removeprefix("stage:count:") for key in sorted(totals) if key[:12] == "stage:count:" and totals[key]]
+    means = (f"{name} {1000 * totals[f'stage:sum:{name}'] / totals[f'stage:count:{name}']:.1f}" for name in stages)
+    return ", ".join(means).replace("_stage", "")
+
+
+def group_usages(machines: list[Machine], start: float, end: float) -> dict[str, list[Sample]]:
+    """Return, for each role, the usage between two times of each machine that has samples there."""
+    usages_by_role: dict[str, list[Sample]] = defaultdict(list)
+    for machine in machines:
+        if usage := compute_usage(machine.samples, start, end):
+            usages_by_role[machine.role].append(usage)
+    return usages_by_role
+
+
 def print_time_shares(machines: list[Machine], start: float, end: float) -> None:
     """Print each role's use of its cores between two times, and the mean duration of each stage of a request."""
     margin = DEFAULT_INTERVAL_SECONDS / 2
-    usages_by_role: dict[str, list[Sample]] = defaultdict(list)
-    totals: Sample = defaultdict(float)
-    for machine in machines:
-        if usage := compute_usage(machine.samples, start - margin, end + margin):
-            usages_by_role[machine.role].append(usage)
-            for key, value in usage.items():
-                totals[key] += value
+    usages_by_role = group_usages(machines, start - margin, end + margin)
     for role, usages in usages_by_role.items():
         print(" ", format_time_shares(role, usages))
-    stages = [key.removeprefix("stage:count:") for key in sorted(totals) if key[:12] == "stage:count:" and totals[key]]
-    means = (f"{name} {1000 * totals[f'stage:sum:{name}'] / totals[f'stage:count:{name}']:.1f}" for name in stages)
-    print("  mean ms:", ", ".join(means).replace("_stage", ""))
+    print("  mean ms:", format_stage_means([usage for usages in usages_by_role.values() for usage in usages]))

@@ -18,6 +18,7 @@ from pathlib import Path
 from breakdown import find_quantile, format_completion, list_periods, print_storm_completion, print_time_shares
 from cluster_file import list_hosts, read_nodes
 from monitor import CLIENT_PROGRAMS, DEFAULT_INTERVAL_SECONDS, DEFAULT_PORT, download_file
+from recoveries import print_recovery_breakdown
 from samples import DOWNLOAD_CONCURRENCY, Machine, Sample, compute_usage, download_samples
 from timeline import Report, print_percentiles, print_period, print_timelines
 
@@ -85,6 +86,8 @@ def print_reports(reports: list[Report]) -> None:
         print(f"  {name}: {rate:.0f}/s, {error_count} errors, {format_latencies(operations)}")
     print("  scheduling lag:", format_latencies([report["scheduling_lag"] for report in reports]))
     for key, value in reports[0]["watches"].items():
+        if key == "recoveries":
+            continue
         values = [report["watches"][key] for report in reports]
         if not isinstance(value, dict):
             print(f"  watch {key}: {sum(values):.0f}")
@@ -134,6 +137,7 @@ def collect_run(arguments: argparse.Namespace) -> int:
     warmup_seconds, measured_seconds = reports[0]["warmup_seconds"], reports[0]["measured_seconds"]
     start = max(starts) + warmup_seconds
     print_storm_completion(reports)
+    print_recovery_breakdown(reports)
     for first, last in list_periods(reports, arguments.period_starts, arguments.list_start, arguments.storm_start):
         print_period(reports, first, last)
         print_time_shares(machines, start + first, start + last)

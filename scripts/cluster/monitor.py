@@ -29,6 +29,7 @@ PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 POLL_SECONDS = 0.5
 PID_FILE_NAME = "monitor.pid"
 CLIENT_PROGRAMS = ("kshard-bench", "kube-apiserver", "kshard-apiserver", "run_apiserver.py", "backup")
+COUNTER_LINE_PATTERN = re.compile(r"\n(kshard_(?:peer_|log_sync_|[a-z_]+_stage_)\S+) (\S+)")
 STAGE_PATTERN = re.compile(
     r'kshard_(?P<name>\w+_stage|log_sync)_duration_seconds_(?P<field>sum|count)(?:{stage="(?P<stage>\w+)"})?'
 )
@@ -53,24 +54,40 @@ def read_pressure_seconds(resource: str) -> float:
     return int(Path("/proc/pressure", resource).read_text().split()[4].removeprefix("total=")) / 1e6
 
 
-def read_machine_counters() -> dict[str, float]:
-    """Return the machine's cumulative CPU seconds, seconds of waiting for a CPU or a disk, and TCP retransmissions."""
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    _user, _nice, _system, idle, iowait, interrupt, soft_interrupt, steal = ticks
-    # The kernel samples busy time at its own tick, which aliases with kshard's. Idle and stolen time are exact.
-    busy_seconds = time.monotonic() * (os.cpu_count() or 0) - (idle + iowait + steal) / TICKS_PER_SECOND
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
-    tcp = dict(zip(names, values, strict=True))
+def read_cpu_counters(cpus: set[int] | None = None) -> dict[str, float]:
+    """Return the cumulative seconds of cpus in each state. None selects all."""
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines() if re.match(r"cpu\d", line)]
+    ticks = [list(map(int, row[1:9])) for row in rows if cpus is None or int(row[0][3:]) in cpus]
+    _user, _nice, _system, idle, iowait, interrupt, soft_interrupt, steal = map(sum, zip(*ticks, strict=True))
     return {
         "rate:cores idle": idle / TICKS_PER_SECOND,
         "rate:cores waiting for a disk": iowait / TICKS_PER_SECOND,
-        "rate:time with a queue for the cpu": read_pressure_seconds("cpu"),
-        "rate:time with a thread on the disk": read_pressure_seconds("io"),
-        "rate:cores busy": busy_seconds,
+        # The kernel samples busy time at its own tick, which aliases with kshard's. Idle and stolen time are exact.
+        "rate:cores busy": time.monotonic() * len(ticks) - (idle + iowait + steal) / TICKS_PER_SECOND,
         "rate:cores in interrupts": (interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "rate:cores stolen": steal / TICKS_PER_SECOND,
+        "gauge:cores installed": len(ticks),
+    }
+
+
+def read_machine_counters() -> dict[str, float]:
+    """Return the machine's cumulative CPU seconds, seconds of waiting for a CPU or a disk, and TCP retransmissions."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    tcp = dict(zip(names, values, strict=True))
+    return read_cpu_counters() | {
+        "rate:time with a queue for the cpu": read_pressure_seconds("cpu"),
+        "rate:time with a thread on the disk": read_pressure_seconds("io"),
         "rate:tcp retransmissions": int(tcp["RetransSegs"]),
-        "gauge:cores installed": os.cpu_count() or 0,
+    }
+
+
+def read_process_usage(directory: Path, name: str) -> dict[str, float]:
+    """Return the cumulative CPU seconds and the resident memory of the process at directory in /proc, under name."""
+    fields = (directory / "stat").read_text().rpartition(")")[2].split()
+    return {
+        f"rate:cores {name}": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
+        f"rate:kernel cores {name}": int(fields[12]) / TICKS_PER_SECOND,
+        f"gauge:MiB {name}": int(fields[21]) * PAGE_SIZE / 2**20,
     }
 
 
@@ -91,13 +108,9 @@ def read_process_counters(nodes: list[Node], data_directory: Path) -> dict[str, 
             name = classify_process(path.with_name("cmdline").read_text(errors="replace").split("\0"), names_by_flag)
             if name is None:
                 continue
-            fields = path.read_text().rpartition(")")[2].split()
-            for key, value in (
-                (f"rate:cores {name}", (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND),
-                (f"rate:kernel cores {name}", int(fields[12]) / TICKS_PER_SECOND),
-                (f"gauge:MiB {name}", int(fields[21]) * PAGE_SIZE / 2**20),
-                (f"gauge:descriptors {name}", sum(1 for _ in path.with_name("fd").iterdir())),
-            ):
+            usage = read_process_usage(path.parent, name)
+            usage[f"gauge:descriptors {name}"] = sum(1 for _ in path.with_name("fd").iterdir())
+            for key, value in usage.items():
                 counters[key] = counters.get(key, 0) + value
     return counters
 
@@ -109,17 +122,16 @@ def create_metrics_context(pki_directory: Path) -> ssl.SSLContext:
     return context
 
 
-def read_node_counters(nodes: list[Node], context: ssl.SSLContext | None) -> dict[str, float]:
+def read_node_counters(metrics_addresses: list[str], context: ssl.SSLContext | None) -> dict[str, float]:
     """Return the sums of the nodes' peer traffic counters, and of the durations and counts of their stages."""
     counters: dict[str, float] = defaultdict(float)
-    for node in nodes:
-        url = f"{'https' if context else 'http'}://{node['metrics_address']}/metrics"
+    for address in metrics_addresses:
+        url = f"{'https' if context else 'http'}://{address}/metrics"
         with (
             contextlib.suppress(OSError, http.client.HTTPException),  # The node is down.
             urllib.request.urlopen(url, timeout=1, context=context) as response,
         ):
-            for line in response.read().decode().splitlines():
-                name, _, value = line.partition(" ")
+            for name, value in COUNTER_LINE_PATTERN.findall(response.read().decode()):
                 if name.startswith("kshard_peer_") and name.endswith("_total"):
                     counters["rate:" + name.removeprefix("kshard_").removesuffix("_total")] += float(value)
                 elif stage := STAGE_PATTERN.fullmatch(name):
@@ -151,7 +163,7 @@ def main() -> None:
         sample = (
             {"time": time.time()} | read_machine_counters() | read_process_counters(nodes, arguments.data_directory)
         )
-        sample |= read_node_counters(nodes, context)
+        sample |= read_node_counters([node["metrics_address"] for node in nodes], context)
         disk_usage = shutil.disk_usage(arguments.data_directory)
         sample["gauge:MiB on disk"] = disk_usage.used / 2**20
         sample["gauge:percent of disk"] = 100 * disk_usage.used / (disk_usage.used + disk_usage.free)
