@@ -19,6 +19,9 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 		return
 	}
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
+	if request.Limit > 0 {
+		r.store.RetainHistory(request.Revision) // A watch follows most lists.
+	}
 	sendPage := r.newScanResponder(caller, request.HasPriority)
 	if request.PageLimit > 0 && request.IsPinned && request.Hint == nil {
 		r.readListPage(request, sendPage)

@@ -14,6 +14,9 @@ const recentBatchSize = 32
 // them without a seek. It changes no result, and is safe on any goroutine.
 func (s *Store) SetHistoryEnabled(isEnabled bool) { s.history.SetEnabled(isEnabled) }
 
+// RetainHistory announces a ReadChanges from revision. It changes no result, and is safe on any goroutine.
+func (s *Store) RetainHistory(revision domain.Revision) { s.history.RetainChanges(revision) }
+
 // GetHistoryStart returns the lowest After for which ReadChanges reads from memory, if there is one.
 func (s *Store) GetHistoryStart() (revision domain.Revision, isFound bool) {
 	return s.history.GetStart()
@@ -50,6 +53,8 @@ func (s *Store) readRecentChanges(reader *eventReader, request *wire.ChangesRequ
 	if request.After >= through || request.After < max(s.compaction.Load().findRevision(span.Overlaps), request.CompactRevision)-1 {
 		return nil, nil
 	}
+	// A reader from below the history's start will reach it, and other gateways follow this one.
+	s.history.RetainChanges(request.After)
 	query := versioncache.ChangeQuery{Span: span, Tags: versioncache.ComputeScopeTags(s.layout.FindSpanScope(span)), After: request.After, Through: through}
 	var buffer [recentBatchSize]versioncache.Change
 	var keys [recentBatchSize]string

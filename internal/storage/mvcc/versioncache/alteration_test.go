@@ -7,8 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc/versioncache"
@@ -16,27 +18,36 @@ import (
 
 const checkedKey = "/r/pods/a/k"
 
+type checkedStore struct {
+	*mvcc.Store
+	db *engine.DB
+}
+
 // newStore returns a store with a put of checkedKey at the revisions 1000 and 2000, and its cache.
-func newStore(t *testing.T) (*mvcc.Store, *versioncache.Cache) {
+func newStore(t *testing.T) (checkedStore, *versioncache.Cache) {
 	options, cache := mvcc.NewPebbleOptions(nil), versioncache.NewCache(1<<20, 0)
 	options.FS, options.DisableWAL = vfs.NewMem(), true
 	db, err := engine.Open("db", options, engine.NewPool(2<<20))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	s, err := mvcc.Open(db, mvcc.Options{Layout: keyspace.Layout{Prefix: "/r"}, Cache: cache})
+	store, err := mvcc.Open(db, mvcc.Options{Layout: keyspace.Layout{Prefix: "/r"}, Cache: cache})
 	require.NoError(t, err)
-	for index, value := range []string{"first", "second"} {
-		batch := db.NewBatch()
-		w := s.NewWriter(batch)
-		w.AddsKeyChecksums = true
-		previous, err := w.GetLatest(checkedKey, false)
-		require.NoError(t, err)
-		version := domain.KeyValue{Key: checkedKey, Value: []byte(value), CreateRevision: 1000, ModRevision: domain.Revision(1000 * (index + 1)), Version: int64(index + 1)}
-		require.NoError(t, w.Append(domain.StoredVersion{KeyValue: version}, previous))
-		require.NoError(t, w.Commit())
-		require.NoError(t, batch.Close())
-	}
+	s := checkedStore{store, db}
+	s.putValue(t, 1000, "first")
+	s.putValue(t, 2000, "second")
 	return s, cache
+}
+
+func (s checkedStore) putValue(t *testing.T, revision domain.Revision, value string) {
+	batch := s.db.NewBatch()
+	w := s.NewWriter(batch)
+	w.AddsKeyChecksums = true
+	previous, err := w.GetLatest(checkedKey, false)
+	require.NoError(t, err)
+	version := domain.KeyValue{Key: checkedKey, Value: []byte(value), CreateRevision: 1000, ModRevision: revision, Version: previous.Version + 1}
+	require.NoError(t, w.Append(domain.StoredVersion{KeyValue: version}, previous))
+	require.NoError(t, w.Commit())
+	require.NoError(t, batch.Close())
 }
 
 func TestFlippedBitInACacheEntryChangesNoResult(t *testing.T) {
@@ -68,6 +79,29 @@ func TestFlippedBitInAnIndexSlotChangesNoResult(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "second", string(actual.Value), "bit %d", bit)
 			require.ErrorIs(t, s.TakeCacheStep()(), mvcc.ErrAlteredCache)
+		}
+	}
+}
+
+func TestFlippedBitInAHistoryChangesNoResult(t *testing.T) {
+	s, cache := newStore(t)
+	revision := domain.Revision(2000)
+	for bit := range 8 * (versioncache.ChangeRecordSize + versioncache.EntryHeaderSize + len(checkedKey)) {
+		for index := range 3 {
+			s.SetHistoryEnabled(false)
+			s.SetHistoryEnabled(true)
+			request := &wire.ChangesRequest{Span: keyspace.NewPrefixSpan("/r/pods/a/"), After: revision + 9 + domain.Revision(bit%3*10)}
+			for range 3 {
+				revision += 10
+				s.putValue(t, revision, "value")
+			}
+			intact, err := s.ReadChanges(request, revision)
+			require.NoError(t, err)
+			expected := codec.Append(nil, intact)
+			cache.AlterChange(index, bit)
+			actual, err := s.ReadChanges(request, revision)
+			require.NoError(t, err)
+			require.Equal(t, expected, codec.Append(nil, actual), "bit %d of change %d", bit, index)
 		}
 	}
 }

@@ -43,8 +43,8 @@ type Cache struct {
 	// historyMutex guards histories, which has the enabled ones, and is acquired before History.mutex.
 	historyMutex sync.Mutex
 	histories    []*History
-	// historySize is the part of currentSize that they take.
-	historySize atomic.Int64
+	// historySize is the part of currentSize that they take, and historyClock the sum of all its increases.
+	historySize, historyClock atomic.Int64
 }
 
 // Statistics are the gauges of a Cache, in bytes.
@@ -135,8 +135,8 @@ func (c *Cache) reclaimMemory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for count := 0; c.size.Load() > c.capacity; count++ {
-		canCopy := count < maxCopiedSlabCount
-		shouldClean := canCopy && float64(c.currentSize.Load()) <= evictionShare*float64(c.capacity)
+		canCopy, historySize := count < maxCopiedSlabCount, c.historySize.Load()
+		shouldClean := canCopy && float64(c.currentSize.Load()-historySize) <= evictionShare*float64(c.capacity-historySize)
 		if (!shouldClean || !c.cleanSlab()) && !c.evictSlab(canCopy) {
 			return
 		}

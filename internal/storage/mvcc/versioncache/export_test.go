@@ -1,5 +1,7 @@
 package versioncache
 
+import "unsafe"
+
 const OffsetChecksum, EntryHeaderSize, IndexSlotSize = offsetChecksum, entryHeaderSize, indexSlotSize
 
 // findKey requires that c has one store.
@@ -22,4 +24,16 @@ func (c *Cache) AlterSlot(key string, bit int, isResized bool) {
 	if isResized {
 		k.table.indexSize += stripe.resizeSlots(64)
 	}
+}
+
+const ChangeRecordSize = int(unsafe.Sizeof(changeRecord{}))
+
+// AlterChange flips bit in the record of the change at index, which the header and the key of its entry follow. c must have one history.
+func (c *Cache) AlterChange(index, bit int) {
+	slab := &c.histories[0].slabs[0]
+	data := unsafe.Slice((*byte)(unsafe.Pointer(&slab.records[index])), ChangeRecordSize)
+	if bit >= 8*ChangeRecordSize {
+		data, bit = slab.data[slab.records[index].offset:], bit-8*ChangeRecordSize
+	}
+	data[bit/8] ^= 1 << (bit % 8)
 }

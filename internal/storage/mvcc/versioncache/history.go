@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// The histories of all stores share 1/changeHistoryDivisor of the capacity.
-	changeHistoryDivisor = 10
-	// A history omits a value above 1/maxHistoryValueDivisor of that share.
-	maxHistoryValueDivisor = 8
+	// The histories of all stores share 1/idleHistoryDivisor of the capacity, and up to 1/maxHistoryDivisor while
+	// readers need older changes. They displace latest versions. journal/change-history.md has the costs of both.
+	idleHistoryDivisor, maxHistoryDivisor = 16, 4
+	// A history omits a value above 1/maxHistoryValueDivisor of the capacity.
+	maxHistoryValueDivisor = 64
 )
 
 // History holds the latest appended changes of one store in revision order, each with the version that it replaced.
@@ -34,8 +35,9 @@ type History struct {
 
 // historySlab holds consecutive changes above after. data is never reused, so its entries stay valid without a copy.
 type historySlab struct {
-	after    domain.Revision
-	sequence uint64
+	after domain.Revision
+	// lastUse is Cache.historyClock as of the slab's creation, or of the last read that needed the changes from it on.
+	lastUse int64
 	// data has one cacheEntry for each record, with the key and the replaced version.
 	data    []byte
 	records []changeRecord
@@ -81,10 +83,22 @@ func (h *History) DiscardChanges(revision domain.Revision) {
 	h.dropSlabs(sort.Search(len(h.slabs), func(index int) bool { return h.slabs[index].records[0].revision >= revision }))
 }
 
+// RetainChanges delays the eviction of the changes above revision, which a reader is likely to request.
+func (h *History) RetainChanges(revision domain.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.slabs) > 0 {
+		h.slabs[h.findSlab(revision)].lastUse = h.cache.historyClock.Load()
+	}
+}
+
 // dropSlabs drops the oldest count slabs. It requires the mutex, as do all unexported methods.
 func (h *History) dropSlabs(count int) {
 	for index := range count {
 		h.cache.addHistorySize(-h.slabs[index].getSize())
+		if next := index + 1; next < len(h.slabs) {
+			h.slabs[next].lastUse = max(h.slabs[next].lastUse, h.slabs[index].lastUse)
+		}
 		h.slabs[index] = historySlab{}
 	}
 	h.slabs = h.slabs[count:]
@@ -116,7 +130,7 @@ func (h *History) appendChange(change *Change, tags ScopeTags) (hasGrown bool) {
 	if !change.Current.IsLive() {
 		record.tags |= flagTombstone
 	}
-	if !change.HasPrevious || int64(len(previous.Value)) > h.cache.capacity/changeHistoryDivisor/maxHistoryValueDivisor {
+	if !change.HasPrevious || int64(len(previous.Value)) > h.cache.capacity/maxHistoryValueDivisor {
 		record.tags, previous.Value = record.tags|flagOmittedValue, nil
 	}
 	if replaced, _ := h.findRecord(previous.ModRevision); replaced != nil {
@@ -130,6 +144,7 @@ func (h *History) appendChange(change *Change, tags ScopeTags) (hasGrown bool) {
 	cacheEntry(slab.data[record.offset:]).encodeVersion(key, &previous)
 	if hasGrown = slab.getSize() > oldSize; hasGrown {
 		h.cache.addHistorySize(slab.getSize() - oldSize)
+		h.cache.historyClock.Add(slab.getSize() - oldSize)
 	}
 	return hasGrown
 }
@@ -143,7 +158,7 @@ func (h *History) getOpenSlab(size int, revision domain.Revision) (slab *history
 		}
 		added.after, added.records = slab.getRevisionBefore(len(slab.records)), make([]changeRecord, 0, len(slab.records)*9/8)
 	}
-	if added.sequence = h.cache.lastSequence.Add(1); size > h.cache.slabSize {
+	if added.lastUse = h.cache.historyClock.Load(); size > h.cache.slabSize {
 		added.data = make([]byte, 0, size)
 	} else {
 		added.data = h.cache.takeSlab()[:0]
@@ -152,21 +167,21 @@ func (h *History) getOpenSlab(size int, revision domain.Revision) (slab *history
 	return &h.slabs[len(h.slabs)-1], 0
 }
 
-// limitHistories drops the oldest slabs of all histories, which thus cover about the same time. The caller must hold no history's mutex.
+// limitHistories drops the first slab of the history in which that has been unused for longest. The caller must hold no history's mutex.
 func (c *Cache) limitHistories() {
 	c.historyMutex.Lock()
 	defer c.historyMutex.Unlock()
-	for c.historySize.Load() > c.capacity/changeHistoryDivisor {
+	for idleSize := c.capacity / idleHistoryDivisor; c.historySize.Load() > idleSize; {
 		var oldest *History
-		var oldestSequence uint64
+		var lastUse int64
 		for _, h := range c.histories {
 			h.mutex.Lock()
-			if len(h.slabs) > 0 && (oldest == nil || h.slabs[0].sequence < oldestSequence) {
-				oldest, oldestSequence = h, h.slabs[0].sequence
+			if len(h.slabs) > 0 && (oldest == nil || h.slabs[0].lastUse < lastUse) {
+				oldest, lastUse = h, h.slabs[0].lastUse
 			}
 			h.mutex.Unlock()
 		}
-		if oldest == nil {
+		if oldest == nil || c.historyClock.Load()-lastUse <= idleSize && c.historySize.Load() <= c.capacity/maxHistoryDivisor {
 			return
 		}
 		oldest.mutex.Lock()

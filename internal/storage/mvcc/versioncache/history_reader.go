@@ -68,9 +68,14 @@ func (s *historySlab) isRecordIntact(index int) bool {
 	return s.records[index].checksum == s.records[index].computeChecksum(s.getRevisionBefore(index))
 }
 
-// findPosition returns the position of the last change at or below revision, or else of the first change. h must have a slab.
+// findSlab returns the slab that covers revision, or else the nearest one. h must have a slab.
+func (h *History) findSlab(revision domain.Revision) int {
+	return sort.Search(len(h.slabs)-1, func(index int) bool { return h.slabs[index+1].after >= revision })
+}
+
+// findPosition returns the last change at or below revision in the result of findSlab, or else its first change.
 func (h *History) findPosition(revision domain.Revision) (slabIndex, index int) {
-	slabIndex = sort.Search(len(h.slabs)-1, func(index int) bool { return h.slabs[index+1].after >= revision })
+	slabIndex = h.findSlab(revision)
 	records := h.slabs[slabIndex].records
 	return slabIndex, sort.Search(len(records)-1, func(index int) bool { return records[index+1].revision > revision })
 }
