@@ -303,6 +303,23 @@ func BenchmarkPrefetchedPage(b *testing.B) {
 	}
 }
 
+// BenchmarkListPages lists all keys in pages of 500, at a revision before the last writes, some of which are still buffered.
+func BenchmarkListPages(b *testing.B) {
+	s := openBenchmarkStore(b)
+	s.writeKeys(len(s.keys), func(index int) string { return s.keys[index] }, s.value, false)
+	s.writeKeys(len(s.keys)/5, s.drawKey, s.value, false)
+	s.waitUntilIdle()
+	request := wire.ScanRequest{Span: keyspace.NewPrefixSpan("/registry/pods/"), Revision: s.revision, Limit: 500}
+	s.writeKeys(len(s.keys)/50, s.drawKey, s.value, false)
+	start := measure.ReadCPUTime()
+	for b.Loop() {
+		for page, reply := request, s.scanSpan(request); reply.HasMore; reply = s.scanSpan(page) {
+			page.Span.Start = reply.GetNextKey()
+		}
+	}
+	b.ReportMetric(float64(measure.ReadCPUTime()-start)/float64(b.N*len(s.keys)), "cpu-ns/key")
+}
+
 // BenchmarkClearDeadlines clears keys whose deadlines spread over an hour, as those of events do,
 // with and without deadlines outside the span. Run it with -benchtime 1x.
 func BenchmarkClearDeadlines(b *testing.B) {
