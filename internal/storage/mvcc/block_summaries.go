@@ -55,12 +55,15 @@ func (s *blockSummaries) findBoundaries(span keyspace.Span) (low, high int) {
 	return low, high
 }
 
-// countBoundaries returns the number of blocks that start within span.
-func (s *blockSummaries) countBoundaries(span keyspace.Span) int {
+// findFirstBoundary returns the start of the first block that starts within span, and the number of such blocks.
+func (s *blockSummaries) findFirstBoundary(span keyspace.Span) (start string, count int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	low, high := s.findBoundaries(span)
-	return high - low
+	if low >= high {
+		return "", 0
+	}
+	return s.list[low].start, high - low
 }
 
 // findLastChange returns a revision at or above each delta of the blocks that overlap span.

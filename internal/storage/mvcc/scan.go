@@ -100,30 +100,35 @@ func (p *pageScanner) readPage(v *view) error {
 	return nil
 }
 
-// copyCachedValues takes from the cache what loader has deferred. The lookups of a whole page overlap their misses of the CPU caches.
+// copyCachedValues takes from the cache what loader has deferred. No such value is empty.
 func (p *pageScanner) copyCachedValues() {
 	page, batch := p.reply.KeyValues, &p.loader.batch
-	keys := make([]string, 0, len(page))
+	deferred := make([]*domain.KeyValue, 0, len(page))
 	for index := range batch.ListItems() {
-		keys = append(keys, page[index].Key)
+		deferred = append(deferred, &page[index])
 	}
-	p.store.TouchKeys(keys)
-	batch.RemoveItems(func(index int) bool {
-		value, isCached := p.store.peekValue(page[index].Key, page[index].ModRevision)
-		if isCached {
-			page[index].Value = value
-		}
-		return isCached
-	})
+	p.store.cache.PeekValues(deferred)
+	batch.RemoveItems(func(index int) bool { return page[index].Value != nil })
 }
 
 func (p *pageScanner) scanBlocks(v *view) error {
-	if span := p.request.Span; !span.IsEmpty() && span.End != "" && p.store.summaries.countBoundaries(span) <= 1 {
-		// The span has no whole block, whose record could spare a scan. That is the case for most namespaces.
+	span := p.request.Span
+	if span.IsEmpty() {
+		return nil
+	}
+	// Only the record of a whole block can spare a scan. Most namespaces have none, and most pages end before the first.
+	boundary, boundaryCount := p.store.summaries.findFirstBoundary(span)
+	if boundaryCount == 0 || (boundaryCount == 1 && span.End != "") {
 		return p.scanBlock(span)
 	}
+	if boundary != span.Start {
+		if err := p.scanBlock(keyspace.Span{Start: span.Start, End: boundary}); err != nil {
+			return err
+		}
+		span.Start = boundary
+	}
 	counter := blockCounter{view: v, revision: p.request.Revision}
-	return v.visitBlocks(p.request.Span, func(start, end, record []byte) error {
+	return v.visitBlocks(span, func(start, end, record []byte) error {
 		count, err := counter.countKeys(start, record)
 		switch {
 		case err != nil:
@@ -160,13 +165,14 @@ func (p *pageScanner) scanBlock(span keyspace.Span) error {
 }
 
 func (p *pageScanner) addKey() error {
-	version, err := p.versions.readMetadata("")
+	recordKey, start := p.versions.Key(), len(p.keys) // skipToLive has verified it.
+	prefixSize := splitKey(recordKey)
+	version, err := decodeSuffix(recordKey[prefixSize:])
+	p.keys = appendUserKey(p.keys, recordKey[:prefixSize])
 	if err == nil && !p.request.KeysOnly {
 		version.Value, _, err = p.loader.addValue(p.versions, len(p.page))
 		p.remainingBytes -= p.versions.getValueSize()
 	}
-	start := len(p.keys)
-	p.keys = p.versions.appendUserKey(p.keys)
 	p.remainingBytes -= itemOverhead + len(p.keys) - start
 	p.page, p.keyEnds = append(p.page, version), append(p.keyEnds, len(p.keys))
 	return err

@@ -75,6 +75,24 @@ func TestScanReadsFewBlocksWhateverIsDeleted(t *testing.T) {
 	}
 }
 
+func TestPageWithinOneBlockReadsNoBlockRecord(t *testing.T) {
+	h := &historyWriter{testStore: openTestStore(t, 64)}
+	h.writeChanges(1000, func(position int) (int, bool) { return position, true })
+	blockSpan := h.blocks.getSpan(h.blocks.findIndex(formatEventKey(500)))
+	v := view{db: h.db}
+	versions, err := v.openVersions(keyRange{})
+	require.NoError(t, err)
+	request := &wire.ScanRequest{Span: keyspace.Span{Start: blockSpan.Start + "\x01", End: "/r/events0"}, Revision: h.revision, Limit: 5}
+	scanner := pageScanner{store: h.Store, versions: versions, request: request, reply: &wire.ScanReply{}}
+	err = scanner.readPage(&v)
+	iteratorCount := len(v.iterators)
+	v.close(&err)
+	require.NoError(t, err)
+	require.Len(t, scanner.reply.KeyValues, 5)
+	require.True(t, scanner.reply.HasMore)
+	require.Equal(t, 1, iteratorCount)
+}
+
 func TestSplitOfManyVersionsKeepsEveryCount(t *testing.T) {
 	for _, countsRecreations := range []bool{false, true} {
 		h := &historyWriter{testStore: openTestStore(t, 16)}

@@ -98,8 +98,8 @@ func (i *versionIterator) getPrefix() []byte {
 
 func (i *versionIterator) getUserKey() string { return decodePrefix(i.getPrefix()) }
 
-func (i *versionIterator) appendUserKey(buffer []byte) []byte {
-	prefix := i.getPrefix()
+// appendUserKey appends the result of decodePrefix.
+func appendUserKey(buffer, prefix []byte) []byte {
 	if name := prefix[1:max(1, len(prefix)-1)]; bytes.IndexByte(name, engine.Escape) < 0 {
 		return append(buffer, name...)
 	}

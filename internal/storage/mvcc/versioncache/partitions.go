@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cpucache"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
@@ -89,24 +90,48 @@ func (p *Partitions) IsResident() bool {
 // TouchKeys brings the cache entries of keys into the CPU caches. A lookup waits for two loads from memory, one after
 // the other. Here those of many keys overlap. It changes no result and does no I/O.
 func (p *Partitions) TouchKeys(keys []string) {
-	// That is about the number of loads that a core can have in flight.
-	const groupSize = 16
-	var group [groupSize]Key
-	var slots [groupSize][]indexSlot
-	var entries [groupSize][]byte
+	var group [touchGroupSize]Key
 	for len(keys) > 1 {
-		count := min(len(keys), groupSize)
+		count := min(len(keys), touchGroupSize)
 		for index := range count {
 			group[index] = p.NewKey(keys[index])
-			slots[index] = group[index].locateSlot()
 		}
-		prefetchSlices(slots[:count])
-		for index := range count {
-			entries[index] = group[index].locateEntry()
-		}
-		prefetchSlices(entries[:count])
+		touchGroup(group[:count])
 		keys = keys[count:]
 	}
+}
+
+// PeekValues sets the Value of each of the live versions that is cached. Its lookups overlap like those of TouchKeys. They
+// do not count as uses, so a scan keeps nothing in the cache.
+func (p *Partitions) PeekValues(versions []*domain.KeyValue) {
+	var group [touchGroupSize]Key
+	for chunk := range slices.Chunk(versions, touchGroupSize) {
+		for index, version := range chunk {
+			group[index] = p.NewKey(version.Key)
+		}
+		touchGroup(group[:len(chunk)])
+		for index, version := range chunk {
+			if cached, _ := group[index].GetVersion(version.ModRevision, false); cached.ModRevision == version.ModRevision {
+				version.Value = cached.Value
+			}
+		}
+	}
+}
+
+// touchGroupSize is about the number of loads that a core can have in flight.
+const touchGroupSize = 16
+
+func touchGroup(group []Key) {
+	var slots [touchGroupSize][]indexSlot
+	var entries [touchGroupSize][]byte
+	for index := range group {
+		slots[index] = group[index].locateSlot()
+	}
+	prefetchSlices(slots[:len(group)])
+	for index := range group {
+		entries[index] = group[index].locateEntry()
+	}
+	prefetchSlices(entries[:len(group)])
 }
 
 // prefetchSlices runs without a mutex, whose atomic instructions would wait for each miss of the TLB.
