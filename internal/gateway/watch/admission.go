@@ -58,9 +58,9 @@ func (a *admission) shouldRefuseSpan(span keyspace.Span) bool {
 	return len(a.hub.topicsBySpan[span]) == 0 && a.exceedsSourceLimit(span, a.sources.GetLimit())
 }
 
-// openStartTopic is openTopic for a new watch. One that needs no history before headerRevision is never deferred.
+// openStartTopic is openTopic for a new watch that needs no history before headerRevision. It is never deferred.
 func (a *admission) openStartTopic(span keyspace.Span, position, headerRevision domain.Revision) *topic {
-	if position < headerRevision || !a.lacksSourceMemory(span) {
+	if !a.lacksSourceMemory(span) {
 		return a.hub.openTopic(span, position)
 	}
 	var selected *topic

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
@@ -214,19 +213,4 @@ func (m *indexMembership) findCandidate(log *merge.Log, start int) int {
 		lowerNext(key)
 	}
 	return max(start, log.FindIndexAfter(next-1))
-}
-
-// openSharedReplay is openTopic for a watcher with a hint. It prefers the most advanced topic of span whose replay will reach
-// position, unless waiting for that would more than triple the replay from position to the present.
-//
-// Such a watcher is sent few events, so its replay costs only the reads of its topic. Thousands of them resume
-// at once, each at another revision, when an API server restarts.
-func (h *Hub) openSharedReplay(span keyspace.Span, position domain.Revision) *topic {
-	maxDistance := 2 * max(h.revisions.GetKnownRevision()-position, 0)
-	if preceding := selectTopic(h.listSearchedTopics(span), func(t *topic) bool {
-		return !t.isDeferred() && t.Log.After <= position && position-t.Log.Through <= maxDistance && t.hasLiveWatcher()
-	}); preceding != nil {
-		return preceding
-	}
-	return h.openTopic(span, position)
 }

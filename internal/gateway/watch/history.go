@@ -68,13 +68,17 @@ func (t *topic) startReads(scheduler *readScheduler) bool {
 	if t.isSuspended() && !t.hasGaps() {
 		t.extendOrEndSuspension()
 	}
-	if !t.checkFeedHealth() || scheduler.waitForSlowShard(t) {
+	if t.replay.isPostponed || !t.checkFeedHealth() || scheduler.waitForSlowShard(t) {
 		return false
 	}
 	var selected *source
 	selectedIndex, mergeable := 0, t.findMergeableRevision()
 	for _, s := range t.sources {
-		switch index := s.findUnreadGap(); {
+		index := s.findUnreadGap()
+		if index >= 0 && scheduler.activeBytes >= maxReadAheadBytes {
+			s.recordContention()
+		}
+		switch {
 		case index < 0:
 		case index == 0 && s.GetClosedBytes() == 0 && (!s.isEvicted() || s.evictedRevision <= mergeable):
 			s.startRead(scheduler, index)
@@ -184,7 +188,9 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 		g.Read = nil
 		if isValid {
 			h.statistics.HistoryEvents += uint64(len(reply.Events))
-			s.updateReadWidth(&request, reply)
+			storedBytes, decodedBytes := measureEvents(reply.Events)
+			t.replay.readBytes += storedBytes
+			s.updateReadWidth(&request, reply, storedBytes, decodedBytes)
 			s.FillGap(g, reply.Events, reply.Through, t.hints.estimateDeliveryCount())
 			// An eviction must not come between the last necessary reply and its delivery.
 			t.mergeEvents()
@@ -230,8 +236,7 @@ func (s *source) inheritReadWidth(previous []*source) {
 }
 
 // updateReadWidth extrapolates from the revisions that reply covers.
-func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.ChangesReply) {
-	storedBytes, decodedBytes := measureEvents(reply.Events)
+func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.ChangesReply, storedBytes, decodedBytes int64) {
 	if storedBytes > 0 {
 		s.decodedRatio = decodedBytes / storedBytes
 	}

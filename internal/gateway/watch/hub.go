@@ -8,8 +8,8 @@
 //     from stored history. That is the single remedy for old start revisions, slow clients, lost updates, failover
 //     and moves.
 //   - A topic merges the sources that cover a span, once, into a gapless log. A watcher is a revision in that
-//     log. One that is below the log gets a topic of its own, until the two meet. Package merge orders the
-//     events; topicState, admission and the retention limits decide only where they come from, and when. A resumed
+//     log. Those below the log share a replay, another topic, until the two meet. Package merge orders the
+//     events; topicState, admission, orderReplays and the retention limits decide only where they come from, and when. A resumed
 //     watcher with a hint may first get an indexed replay, a topic that has only its own events.
 //   - A Stream carries the responses of many watchers to one client, under flow control.
 //
@@ -154,6 +154,8 @@ type Hub struct {
 	demands       *demandQueue
 	bounds        *boundQueue
 	failoverTimer *eventloop.Timer
+	// combinationTimer belongs to scheduleCombination.
+	combinationTimer *eventloop.Timer
 	// contactTimes has the time of the last update or suspicion of each node with a feed.
 	contactTimes map[domain.NodeID]time.Duration
 
@@ -299,6 +301,9 @@ func (h *Hub) mergeChangedTopics() {
 		t.limitSize()
 		t.awaitSources()
 		t.prefetchBounds()
+		if t.replay.hasReservation && !t.isBehind() {
+			h.orderReplays()
+		}
 	}
 	clear(h.changedTopics)
 	h.changedTopics, h.extraCopyCount = h.changedTopics[:0], 0
@@ -315,12 +320,13 @@ func (h *Hub) runMaintenance() {
 	h.admission.admitDeferredTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {
-			t.lastCurrentTime, t.hasExcessOverlap = now, false
+			t.lastCurrentTime, t.hasExcessOverlap, t.replay = now, false, newReplayState(0)
 		}
 		t.trimBuffers(now)
 		t.sampleWrites(now)
 	}
 	h.evictStalledTopics(now)
+	h.orderReplays()
 	replacementCount := 0
 	for _, f := range h.feeds {
 		switch {

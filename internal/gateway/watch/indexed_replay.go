@@ -28,19 +28,19 @@ func (h *Hub) hasIndex(span keyspace.Span, hint *selector.Hint) bool {
 	})
 }
 
-// openHintedReplay returns the topic in which a watcher with hint resumes after position.
-func (h *Hub) openHintedReplay(span keyspace.Span, position domain.Revision, hint *selector.Hint) *topic {
+// openHintedReplay is openReplay for a watcher with hint.
+func (h *Hub) openHintedReplay(span keyspace.Span, position domain.Revision, hint *selector.Hint) (t *topic, isPass bool) {
 	h.indexedReplays.Refill(h.loop.GetTime(), maxIndexedReplayRate)
 	if h.indexedReplays.GetDelay(maxIndexedReplayRate) > 0 || span == keyspace.NewKeySpan(span.Start) ||
 		h.findServingTopic(span, position) != nil || h.admission.lacksSourceMemory(span) || !h.hasIndex(span, hint) {
-		return h.openSharedReplay(span, position)
+		return h.openReplay(span, position)
 	}
 	h.indexedReplays.Take(1)
-	t := h.createTopic(span, position)
+	t = h.createTopic(span, position)
 	t.hint, t.state = hint, stateSuspended
 	t.RaiseTarget(t.admission.revision)
 	t.attachSources()
-	return t
+	return t, false
 }
 
 // finishIndexedReplay takes the steps that are due at the end of the replay.
@@ -49,7 +49,6 @@ func (t *topic) finishIndexedReplay() {
 		t.changeState(deferSources)
 	}
 	if t.awaitsSources() {
-		w := t.watchers[0]
-		w.moveTo(t.hub.openSharedReplay(t.span, w.getPosition()))
+		t.watchers[0].moveToReplay()
 	}
 }

@@ -19,7 +19,7 @@ const (
 	maxSlowBytes    = 32 << 20
 )
 
-// readScheduler gives the topics that are behind turns in round-robin order.
+// readScheduler gives the topics that are behind turns in round-robin order, unless orderReplays has postponed them.
 type readScheduler struct {
 	loop *eventloop.Loop
 	// isUrgent is the value of wire.ChangesRequest.IsUrgent.
@@ -121,6 +121,7 @@ func (r *historyRead) release() {
 		c.activeBytes -= r.byteCount
 		return
 	}
+	r.source.recordContention()
 	if shard.byteCount -= r.byteCount; shard.byteCount == 0 {
 		delete(c.slowShards, r.source.route.Shard)
 	}

@@ -32,10 +32,12 @@ func (h *Hub) getFreeShare() float64 {
 
 func (h *Hub) hasSpareMemory() bool { return h.getFreeShare() > readAheadFreeShare }
 
-// hasExcessEvents reports whether the topic holds more than remains free, also after an eviction.
-func (t *topic) hasExcessEvents() bool {
-	return t.GetSize() > max(t.hub.eventMemory.GetHeadroom(), int64(minFreeShare*float64(t.hub.eventMemory.GetLimit())))
+// getSizeLimit returns the memory that remains free, or that an eviction would free.
+func (t *topic) getSizeLimit() int64 {
+	return max(t.hub.eventMemory.GetHeadroom(), int64(minFreeShare*float64(t.hub.eventMemory.GetLimit())))
 }
+
+func (t *topic) hasExcessEvents() bool { return t.GetSize() > t.getSizeLimit() }
 
 // isLikelyToRetain reports whether the events after position are safe from the next calls of limitSize.
 func (t *topic) isLikelyToRetain(position domain.Revision) bool {
@@ -43,12 +45,12 @@ func (t *topic) isLikelyToRetain(position domain.Revision) bool {
 }
 
 // findWatcherOffsets returns the range of the log's offsets at which watchers continue. Without a watcher in or
-// above the log, both are its end.
+// above the log, both are its end. Watchers that await a pass do not count.
 func (t *topic) findWatcherOffsets() (lowest, highest int64, hasWatcher bool) {
 	log := &t.Log
 	minPosition, maxPosition := log.Through, log.After
 	for _, w := range t.watchers {
-		if position := w.getPosition(); position >= log.After {
+		if position := w.getPosition(); position >= log.After && !w.awaitsPass() {
 			minPosition, maxPosition, hasWatcher = min(minPosition, position), max(maxPosition, position), true
 		}
 	}
@@ -56,15 +58,17 @@ func (t *topic) findWatcherOffsets() (lowest, highest int64, hasWatcher bool) {
 }
 
 func (t *topic) limitSize() {
-	if !t.hasExcessEvents() {
-		return
+	if t.hasExcessEvents() {
+		lowest, highest, _ := t.findWatcherOffsets()
+		for _, end := range [...]int64{lowest, highest} {
+			// Trimming copies the remaining events, so it must free a fixed part of them.
+			for t.hasExcessEvents() && end > t.Log.GetOffset(0)+t.Log.GetSize()/8 {
+				t.TrimLog(min(t.Log.GetOffset(0)+t.GetSize()/4, end))
+			}
+		}
 	}
-	_, highest, _ := t.findWatcherOffsets()
-	// Trimming copies the remaining events, so it must free a fixed part of them.
-	for t.hasExcessEvents() && highest > t.Log.GetOffset(0)+t.Log.GetSize()/8 {
-		t.TrimLog(min(t.Log.GetOffset(0)+t.GetSize()/4, highest))
-	}
-	if t.hasExcessEvents() && !t.isSuspended() {
+	// The events of the feeds must leave memory for the log of a replay, or every watcher that is blocked once falls below it.
+	if !t.isSuspended() && (t.hasExcessEvents() || (t.GetUnmergedBytes() > t.getSizeLimit()/2 && t.lastCurrentTime == 0 && t.hasGaps())) {
 		t.hub.statistics.Suspensions++
 		t.changeState(suspendFeeds)
 	}

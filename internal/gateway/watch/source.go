@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
@@ -27,6 +29,8 @@ type source struct {
 	// evictedRevision and evictedBytes describe the first event of the last eviction.
 	evictedRevision domain.Revision
 	evictedBytes    int64
+	// contentionEndTime is contentionPeriod after the last call of recordContention.
+	contentionEndTime time.Duration
 }
 
 func (s *source) handleFeedEvent(event merge.Event) {

@@ -220,14 +220,18 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	h, isResumed := s.hub, request.StartRevision != 0
 	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
 	var t *topic
-	if position := request.StartRevision - 1; request.Hint != nil && position < headerRevision {
-		t = h.openHintedReplay(request.Span, position, request.Hint)
-	} else {
+	var isPass bool
+	switch position := request.StartRevision - 1; {
+	case position >= headerRevision:
 		t = h.admission.openStartTopic(request.Span, position, headerRevision)
+	case request.Hint != nil:
+		t, isPass = h.openHintedReplay(request.Span, position, request.Hint)
+	default:
+		t, isPass = h.openReplay(request.Span, position)
 	}
 	t.mergeEvents()
 	w := &watcher{
-		Request: request, stream: s, streamIndex: len(s.watchers), filter: newHintFilter(request.Hint),
+		Request: request, stream: s, streamIndex: len(s.watchers), filter: newHintFilter(request.Hint), hasJoinedPass: isPass,
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
 		compactRevision: h.state.CompactRevision, creationRevision: headerRevision, pace: t.newPace(request.StartRevision),
 	}

@@ -21,6 +21,7 @@ type topic struct {
 	watchers  []*watcher
 	hints     hintIndex
 	admission admissionRecord
+	replay    replayState
 	// hint is set only in an indexed replay.
 	hint *selector.Hint
 	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
@@ -114,8 +115,9 @@ func (t *topic) hasGaps() bool {
 	return slices.ContainsFunc(t.sources, func(s *source) bool { return len(s.ListGaps()) > 0 })
 }
 
+// hasLiveWatcher reports whether a watcher waits for the next events of the log.
 func (t *topic) hasLiveWatcher() bool {
-	return slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.state == stateLive })
+	return slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.state == stateLive && !w.awaitsPass() })
 }
 
 // isBehind reports whether the log waits for stored history.

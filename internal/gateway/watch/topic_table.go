@@ -61,7 +61,9 @@ func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
 func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, transition topicTransition) *topic {
 	opened := h.createTopic(span, position)
 	h.topicsBySpan[span] = append(h.topicsBySpan[span], opened)
-	opened.changeState(transition)
+	if opened.changeState(transition); len(h.topicsBySpan[span]) > 2 {
+		h.scheduleCombination()
+	}
 	return opened
 }
 
@@ -72,7 +74,7 @@ func (h *Hub) createTopic(span keyspace.Span, position domain.Revision) *topic {
 		writes.rate = max(writes.rate, t.writes.rate)
 	}
 	opened := &topic{
-		hub: h, span: span, Merger: h.events.NewMerger(position), writes: writes,
+		hub: h, span: span, Merger: h.events.NewMerger(position), writes: writes, replay: newReplayState(h.loop.GetTime()),
 		admission: admissionRecord{revision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position}},
 	}
 	h.topics = append(h.topics, opened)
@@ -109,7 +111,7 @@ func (h *Hub) closeUnusedTopics() {
 	// The first topic of each span stands for it. Uniting reorders them, and may open others.
 	var spans []keyspace.Span
 	for _, t := range h.topics {
-		if t.isIndexedReplay() {
+		if t.splitPass(h.loop.GetTime()); t.isIndexedReplay() {
 			t.finishIndexedReplay()
 		} else if siblings := h.topicsBySpan[t.span]; siblings[0] == t && (len(siblings) > 1 || len(t.watchers) == 0) {
 			spans = append(spans, t.span)
@@ -118,6 +120,7 @@ func (h *Hub) closeUnusedTopics() {
 	isUnused := func(t *topic) bool { return len(t.watchers) == 0 }
 	for _, span := range spans {
 		mergeTopics(h.topicsBySpan[span])
+		h.combinePasses(h.topicsBySpan[span])
 		if h.topicsBySpan[span] = slices.DeleteFunc(h.topicsBySpan[span], isUnused); len(h.topicsBySpan[span]) == 0 {
 			delete(h.topicsBySpan, span)
 		}

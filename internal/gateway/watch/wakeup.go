@@ -8,7 +8,7 @@ import (
 // hasWakeup reports whether some future callback will advance the topic if it lacks an event.
 func (t *topic) hasWakeup() bool {
 	switch {
-	case t.isChanged, t.isQueued, t.readCount > 0:
+	case t.isChanged, t.isQueued, t.readCount > 0, t.replay.isPostponed:
 		return true
 	case len(t.sources) == 0: // The next routing table or admitDeferredTopics attaches it.
 		return true

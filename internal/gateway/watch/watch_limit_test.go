@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -236,9 +235,9 @@ func TestStreamKeepsNoCapacityForCanceledWatches(t *testing.T) {
 	require.Equal(t, 1, c.watches[watchCount-1].eventCount)
 }
 
-// A deferred watch waits until the running replays of its span have finished.
-func TestKnownIssueDeferredWatchOfManyPartsWaitsForOtherReplays(t *testing.T) {
-	checkFirstEvent := func(otherReplayCount int) (violation error) {
+// The replays share one pass. Separate ones would reach the limit, and the last watch would wait until they have finished.
+func TestWatchOfManyPartsDoesNotWaitForOtherReplays(t *testing.T) {
+	for _, otherReplayCount := range []int{2, 12} {
 		m, revisions := newModelWithManyParts(t)
 		for index := range 20000 {
 			m.put(index % manyPartCount)
@@ -247,13 +246,8 @@ func TestKnownIssueDeferredWatchOfManyPartsWaitsForOtherReplays(t *testing.T) {
 		clients := m.resumeInDescendingOrder(revisions[:otherReplayCount+1], false)
 		m.RunFor(10 * time.Second)
 		require.NotZero(t, clients[0].watches[0].eventCount)
-		if clients[otherReplayCount].watches[0].eventCount == 0 {
-			violation = errors.New("the last resumed watch has no event after 10 s")
-		}
-		return violation
+		require.NotZero(t, clients[otherReplayCount].watches[0].eventCount)
 	}
-	require.NoError(t, checkFirstEvent(2))
-	knownissue.ExpectFailure(t, checkFirstEvent(12), "has no event")
 }
 
 // checkConcurrentReplays resumes a watch at each of revisions on a span without namespace 9, and returns an error unless each gets its own replay.
@@ -312,8 +306,12 @@ func TestUnreadReplaysOfManyPartsReleaseTheirSources(t *testing.T) {
 	for index := range 4000 {
 		m.put(index % manyPartCount)
 	}
-	unread := m.resumeInDescendingOrder(revisions[:6], true)
-	m.RunFor(time.Second)
+	// Each starts once the previous one waits for its client. They would otherwise share a pass.
+	var unread []*client
+	for _, revision := range slices.Backward(revisions[:6]) {
+		unread = append(unread, m.resumeInDescendingOrder([]domain.Revision{revision}, true)...)
+		m.RunFor(time.Second / 6)
+	}
 	require.True(t, m.hub.admission.lacksSourceMemory(typeSpan))
 	m.runWithBoundedSources(2 * stalledTopicTimeout)
 	require.NoError(t, m.checkConcurrentReplays(revisions[:5]))

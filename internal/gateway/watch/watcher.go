@@ -41,6 +41,8 @@ type watcher struct {
 	// unindexedPosition is the position in topic.hints.unindexed, if that has the watcher.
 	unindexedPosition int
 	state             watcherState
+	// hasJoinedPass is true if the watcher entered its topic ahead of the log, to share a replay.
+	hasJoinedPass bool
 	// filter is nil without a hint.
 	filter *hintFilter
 
@@ -104,7 +106,7 @@ func (w *watcher) leaveTopic() {
 
 // moveTo makes the watcher continue in t, which must be another topic of its span that can serve it.
 func (w *watcher) moveTo(t *topic) {
-	w.position = w.getPosition()
+	w.position, w.hasJoinedPass = w.getPosition(), false
 	w.pace.shiftCounts(t.writes.byteCount - w.topic.writes.byteCount)
 	w.leaveTopic()
 	w.joinTopic(t)
@@ -139,7 +141,9 @@ func (w *watcher) resume() {
 	for w.state = stateSending; w.state == stateSending; {
 		switch log := &w.topic.Log; {
 		case w.position >= log.Through:
-			w.state = stateLive
+			if w.state = stateLive; w.position == log.Through {
+				w.topic.replay.lastLiveTime = h.loop.GetTime()
+			}
 		case !w.canSend():
 			w.awaitTurn()
 		case w.pace.needsCheck() && w.waitForPace():
@@ -147,7 +151,7 @@ func (w *watcher) resume() {
 			// No window bounds the events that a hint rejects.
 			w.state, w.pace.timer = statePaced, h.loop.RunAfter(time.Microsecond, w.resume)
 		case w.position < log.After && !failpoint.IsEnabled("watcher-stays-below-trimmed-log"):
-			w.moveTo(h.openTopic(w.Span, w.position))
+			w.moveToReplay()
 		default:
 			w.sendEvents(log.FindIndexAfter(w.position))
 		}

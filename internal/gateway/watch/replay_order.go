@@ -1,0 +1,120 @@
+package watch
+
+// A replay that is slower than the writes of its span never ends, whereas one that has ended needs no further reads. So the long
+// replays of a shard whose reads compete run one at a time, in the order of their arrival. Short ones never wait.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// contentionPeriod is how long hasContention holds. A replay that runs alone may show none.
+	contentionPeriod = 5 * time.Second
+	// A replay whose log has not grown for reservationStallTimeout reserves only the shards that it waits for.
+	reservationStallTimeout = time.Second
+	// A replay that has run for replayTimeSlice without reducing its lag moves to the end of the queue.
+	replayTimeSlice = 10 * time.Second
+)
+
+// replayState describes the reads of a topic since it was opened or last current.
+type replayState struct {
+	// queueTime orders the replays. It is zero for a topic that has been current, whose reads replace the events of a feed.
+	queueTime time.Duration
+	// readBytes is the stored size of the events that the reads have returned.
+	readBytes int64
+	// isPostponed is true while an earlier replay has reserved a shard that this one needs. It then starts no read.
+	isPostponed bool
+	// hasReservation is true if the topic had reserved a shard at the last call of orderReplays.
+	hasReservation bool
+	// progress is the last call of orderReplays at which the log had grown, or the topic was postponed.
+	progress revisionSample
+	// sliceStart is the start of the time slice, with the lag at that time. It is zero until a long replay runs.
+	sliceStart revisionSample
+	// lastLiveTime is when a watcher last finished sending the log.
+	lastLiveTime time.Duration
+	// No watcher at or above joinLimit waits for the topic: those there have proved to be faster than its own.
+	joinLimit domain.Revision
+}
+
+func newReplayState(queueTime time.Duration) replayState {
+	return replayState{queueTime: queueTime, lastLiveTime: queueTime, joinLimit: cluster.MaxRevision}
+}
+
+func compareQueueTimes(a, b *topic) int { return cmp.Compare(a.replay.queueTime, b.replay.queueTime) }
+
+// hasContention reports whether the source's reads have recently been slow, or have competed for the scheduler's bytes.
+func (s *source) hasContention() bool {
+	return s.awaitsSlowRead() || s.topic.hub.loop.GetTime() < s.contentionEndTime
+}
+
+func (s *source) recordContention() {
+	s.contentionEndTime = s.topic.hub.loop.GetTime() + contentionPeriod
+}
+
+// orderReplays decides which replays are postponed.
+func (h *Hub) orderReplays() {
+	var queue []*topic
+	for _, t := range h.topics {
+		if t.replay.readBytes >= h.loop.Tuning.Watches.LongReplayBytes && t.isBehind() {
+			queue = append(queue, t)
+		} else {
+			t.replay.hasReservation = false
+			t.setPostponed(false)
+		}
+	}
+	slices.SortStableFunc(queue, compareQueueTimes)
+	now, isReserved := h.loop.GetTime(), map[domain.ShardID]bool{}
+	for _, t := range queue {
+		if t.replay.isPostponed || t.Log.Through > t.replay.progress.revision {
+			t.replay.progress = revisionSample{now, t.Log.Through}
+		}
+		isPostponed := false
+		for _, s := range t.sources {
+			if len(s.ListGaps()) > 0 && isReserved[s.route.Shard] {
+				isPostponed = true
+				s.recordContention()
+			}
+		}
+		t.setPostponed(isPostponed)
+		t.updateTimeSlice(now)
+		t.replay.hasReservation = !isPostponed && t.reserveShards(isReserved, now)
+	}
+}
+
+func (t *topic) setPostponed(isPostponed bool) {
+	if t.replay.isPostponed && !isPostponed {
+		t.hub.markChanged(t)
+	}
+	t.replay.isPostponed = isPostponed
+}
+
+// reserveShards reports whether it has added a shard to isReserved. A topic that waits for its clients reserves none.
+func (t *topic) reserveShards(isReserved map[domain.ShardID]bool, now time.Duration) (hasReservation bool) {
+	if now-t.replay.lastLiveTime >= maintenanceInterval && !t.hasLiveWatcher() {
+		return false
+	}
+	isAdvancing := now-t.replay.progress.time < reservationStallTimeout
+	for _, s := range t.sources {
+		if s.awaitsSlowRead() || (isAdvancing && s.hasContention() && len(s.ListGaps()) > 0) {
+			isReserved[s.route.Shard], hasReservation = true, true
+		}
+	}
+	return hasReservation
+}
+
+func (t *topic) updateTimeSlice(now time.Duration) {
+	switch r, lag := &t.replay, t.hub.revisions.GetKnownRevision()-t.Log.Through; {
+	case r.isPostponed, r.sliceStart.time == 0:
+		r.sliceStart = revisionSample{now, lag}
+	case now-r.sliceStart.time >= replayTimeSlice:
+		if lag >= r.sliceStart.revision {
+			r.queueTime = now
+		}
+		r.sliceStart = revisionSample{now, lag}
+	}
+}
