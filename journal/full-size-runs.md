@@ -193,3 +193,13 @@ The fill took 83 s. Under load kshard took 120 cores, and the hosts withheld 22.
 
 The storage machines were 75% busy and had a queue for the CPU 71% of the time. Two thirds of that work were system calls and the forwarding of 356,000 socket writes a second, for 25,000 client writes.
 915 storage nodes share almost no packet or sync, so this load costs over four times as much on them as on 24.
+
+## The storm alone
+
+**With 12M objects on separate machines, does the storm end within 90 s, where it took 327 and 147?** One machine has neither the round trips nor the limited links that set those times.
+
+The run `storm` has only the fill, 30 s of steady load, and the storm with 150 s of load. It has the 24 machines of `short-hour`, with coordinators of 4 cores: 120 cores for about 9 minutes.
+Coordinators of 2 cores carry the load too, but each page waits for the sequencer, which took 6.6 ms on them instead of 4.1.
+
+The three watches of all pods are still on one gateway. They are numbers 0, 60 and 120 of the plan, and six generators take the watches in rotation.
+That stays, because spreading them would shorten the storm without a change in kshard.

@@ -54,6 +54,22 @@ With 12 workers on a quieter host, beside a list of pods, it took 7.4 cores. At 
 
 *A mistake:* at first a worker slept after each read of 128 KiB too, which would have limited one connection to about 300 MB/s.
 
+## The rolling restart
+
+The storm forces every watch to relist, and the restart lets every watch resume. The brief's case has both at once, and the store decides which.
+
+| Option | Decision |
+|---|---|
+| Kubernetes's periodic compaction with a short retention | Rejected without a run. The retention must exceed the slowest relist, which took 109 s, or the relists expire too. The servers would be absent for minutes. |
+| `StormAwaitsExpiry` for half of the watches | Rejected without a run. They would expire before the load, so the compaction would not compete with the lists. |
+| One Compact in the middle of the rollout, with `min_retention` at 5 s | Chosen. No later compaction can expire a relist, so the retention only sets how long the servers are absent: about 16 s. |
+
+kshard resumes a watch from a compacted revision if its range has not changed, so the generator first writes to each range of the first ten servers.
+The groups follow the store's answers. With 3,000 watches and 1% of the rates, 1,584 expired on v0.6.0 with 40,000 objects, and 1,524 and 1,527 on 238801ee with 150,000.
+
+The report has a record for each watch. Percentiles over watches hide the work: in the full storm, half are current after 0.5 s and the last after 139.
+The breakdown therefore also weights the lists by their objects.
+
 ## Failures
 
 - Against etcd, a restart scenario reported progress 31831 on a watch at 31848. The likely cause is that etcd queues created responses and progress responses separately, so the first can overtake an older broadcast; I did not confirm it. A watch created while a progress request is unanswered now ignores broadcasts until the next request.

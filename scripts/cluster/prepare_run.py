@@ -29,6 +29,7 @@ class Layout:
     shard_count: int
     object_store_machine_count: int
     flags: str
+    api_servers: tuple[str, ...] = API_SERVERS
 
 
 LAYOUTS = {
@@ -40,6 +41,7 @@ LAYOUTS = {
         6, 6, 12, 12, 12, 1, "--start-delay=45 --event-delay=70 --list-delay=150 --storm-delay=230 --move-shard-count=4"
     ),
     "short-headroom": Layout(21, 21, 24, 24, 48, 0, "--objects=50000000 --scale=4 --start-delay=100"),
+    "storm": Layout(6, 6, 12, 12, 12, 0, "--start-delay=45 --event-delay=40", api_servers=()),
 }
 SMALL_FLAGS = (
     "--objects=20000 --scale=0.004 --memory-limit=256MiB --move-shard-count=2 --timeline-step=5"
@@ -97,7 +99,7 @@ def main() -> None:
         *layout.flags.split(),
     ]
     flags += [f"--{name}={programs / name}" for name in ("kshard", "kshard-bench")]
-    flags += [f"--api-server={programs / name}" for name in API_SERVERS]
+    flags += [f"--api-server={programs / name}" for name in layout.api_servers]
     for host in hosts["object-store"][:1]:  # The port and the bucket are those of start_object_store.sh.
         flags.append(f"--backup-location=s3://backups/{arguments.run}?region=us-east-1&endpoint=http://{host}:6500")
     (directory / "flags").write_text("\n".join(flags) + "\n")

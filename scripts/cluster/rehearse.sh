@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: rehearse.sh hour|headroom|many-nodes PROGRAM_DIRECTORY DIRECTORY
+# Usage: rehearse.sh hour|headroom|many-nodes|storm PROGRAM_DIRECTORY DIRECTORY
 # Runs the steps of a full-size run at a small size, with a loopback address and a subdirectory of DIRECTORY for each machine.
 set -euo pipefail
 
@@ -52,4 +52,5 @@ hour)
   ;;
 headroom) run_step peak -- --duration 15s --watches 1000 --api-servers 4 ;;
 many-nodes) run_step lose-zone -- --duration 25s --watches 300 --api-servers 4 ;;
+storm) run_step storm -- --duration 20s --watches 300 --api-servers 4 ;;
 esac
