@@ -15,7 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// measureReplay reports the CPU time for each event of span above after, with the verification and encoding of the replies.
+// measureReplay reports the CPU time for each event of spans above after, with the verification and encoding of the replies.
 func (s *benchmarkStore) measureReplay(b *testing.B, name string, spans []keyspace.Span, after domain.Revision) {
 	var encoded []byte
 	start, eventCount := measure.ReadCPUTime(), 0
@@ -57,7 +57,7 @@ func BenchmarkReplay(b *testing.B) {
 			s.measurePhase(b, mode+"-write", count/2, func() { s.writeKeys(count/2, drawKey, s.value, false) })
 			b.ReportMetric(float64(s.GetMissCount()-missCount)/float64(count/2), "misses/"+mode+"-write")
 			s.writeKeys(count/100, drawKey, s.value, false) // The write buffer is not empty under load.
-			after := s.revision - domain.Revision(count/12)
+			after := s.revision - domain.Revision(count/20)
 			s.measureReplay(b, mode+"-type-event", []keyspace.Span{pods[0], pods[0], pods[0]}, after)
 			s.measureReplay(b, mode+"-namespace-event", namespaces, after)
 		}
