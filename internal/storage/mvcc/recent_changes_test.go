@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -207,4 +211,44 @@ func TestHistoryKeepsNoDiscardedValue(t *testing.T) {
 	s.discardStep(201, 1, time.Second)
 	_, hasHistory := s.GetHistoryStart()
 	require.False(t, hasHistory)
+}
+
+func TestConcurrentReplaysAreExactWhileTheHistoryChanges(t *testing.T) {
+	const lastRevision = 3000
+	s := newTestStore(t, 64, versioncache.NewCache(1<<20, 0))
+	defer s.closeDatabase()
+	var committed atomic.Int64
+	var group sync.WaitGroup
+	for _, age := range []domain.Revision{20, 150} {
+		group.Go(func() {
+			for through := domain.Revision(0); through < lastRevision; runtime.Gosched() {
+				through = domain.Revision(committed.Load())
+				after := max(through-age, 0)
+				reply, err := s.ReadChanges(&wire.ChangesRequest{After: after}, through)
+				if !assert.NoError(t, err) || reply.Status == wire.StatusCompacted {
+					continue
+				}
+				assert.Len(t, reply.Events, int(reply.Through-after))
+				for index, event := range reply.Events {
+					revision := after + 1 + domain.Revision(index)
+					assert.Equal(t, [2]domain.Revision{revision, max(revision-10, 0)}, [2]domain.Revision{event.Current.ModRevision, event.Previous.ModRevision})
+					assert.Equal(t, 1000, bytes.Count(event.Current.Value, []byte{byte(revision)}))
+					assert.True(t, revision <= 10 || bytes.Count(event.Previous.Value, []byte{byte(revision - 10)}) == 1000)
+				}
+			}
+		})
+	}
+	for revision := domain.Revision(1); revision <= lastRevision; revision++ {
+		s.overwriteKeys(revision-1, revision)
+		committed.Store(int64(revision))
+		switch revision % 300 {
+		case 0:
+			s.discardAll(revision-100, 100, time.Second)
+		case 100, 110:
+			s.SetHistoryEnabled(revision%300 == 110)
+		case 200:
+			s.EvictKey("/r/pods/a/0")
+		}
+	}
+	group.Wait()
 }
