@@ -106,7 +106,9 @@ func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
 		}
 	}
 	v.completeIndex()
-	for _, entry := range mergeRuns(v.chunks, v.index.older.waitForRun(), v.index.newer) {
+	sorted := mergeRuns(v.chunks, v.index.older.waitForRun(), v.index.newer)
+	for index, entry := range sorted {
+		sorted[index:].prefetchRecords(v.chunks)
 		if key := v.chunks.getKey(entry.record); v.chunks.isDeletion(entry.record) {
 			err = batch.Delete(key, nil)
 		} else {

@@ -3,10 +3,11 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 )
 
 // maxNewerCount bounds the run that every addition to an index copies.
@@ -66,30 +67,21 @@ func (x *sortedIndex) addRecords(chunks arena, records []address) *sortedIndex {
 	return result
 }
 
-// sortRecords keeps the last record of each key.
-func sortRecords(chunks arena, records []address) run {
-	type item struct {
-		key   []byte
-		index int
-	}
-	items := make([]item, len(records))
-	for index, record := range records {
-		items[index] = item{chunks.getKey(record), index}
-	}
-	slices.SortFunc(items, func(a, b item) int { return cmp.Or(bytes.Compare(a.key, b.key), b.index-a.index) })
-	sorted := make(run, 0, len(items))
-	var previous []byte
-	for _, current := range items {
-		if !bytes.Equal(current.key, previous) {
-			sorted, previous = append(sorted, runEntry{records[current.index], computeKeyCode(previous, current.key)}), current.key
-		}
-	}
-	return sorted
-}
-
 // findKey returns the index of the first record at or above key.
 func (r run) findKey(chunks arena, key []byte) int {
 	return sort.Search(len(r), func(index int) bool { return bytes.Compare(chunks.getKey(r[index].record), key) >= 0 })
+}
+
+// prefetchRecords serves a caller that reads r in order, and calls it on the remainder before each record.
+func (r run) prefetchRecords(chunks arena) {
+	const valueDistance, keyDistance = 3, 8
+	if len(r) > keyDistance {
+		cpucache.PrefetchSlice(chunks.getBytes(r[keyDistance].record)[:recordHeaderSize])
+		if record := r[valueDistance].record; !chunks.isDeletion(record) {
+			cpucache.PrefetchSlice(chunks.getKey(record))
+			cpucache.PrefetchSlice(chunks.getValue(record))
+		}
+	}
 }
 
 // mergeRuns reads keys, each of which is a cache miss, only where two codes are equal.

@@ -1,6 +1,10 @@
 package engine
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
 
 // keyCode is an offset-value code. It describes a key relative to a base key at or below it, by the
 // position and the value of the first word in which they differ. Of two keys with the same base, the one
@@ -15,10 +19,8 @@ const (
 )
 
 func computeKeyCode(base, key []byte) keyCode {
-	offset, limit := 0, min(len(key), wordSize*maxWordCount)
-	for offset+8 <= min(limit, len(base)) && [8]byte(base[offset:]) == [8]byte(key[offset:]) {
-		offset += 8
-	}
+	limit := min(len(key), wordSize*maxWordCount)
+	offset := countCommonBytes(base, key[:limit])
 	for offset < limit && key[offset] == getPaddedByte(base, offset) {
 		offset++
 	}
@@ -38,4 +40,18 @@ func getPaddedByte(key []byte, offset int) byte {
 		return 0
 	}
 	return key[offset]
+}
+
+// countCommonBytes returns the length of the longest common prefix of a and b.
+func countCommonBytes(a, b []byte) (count int) {
+	limit := min(len(a), len(b))
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && a[count] == b[count] {
+		count++
+	}
+	return count
 }
