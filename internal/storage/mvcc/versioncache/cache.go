@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// Loads and imports add values while the current entries take less than loadShare of the capacity. Above
-	// evictionShare, cleaning would copy too much for the space that it frees, so a full cache evicts instead.
-	loadShare, evictionShare = 0.8, 0.85
+	// Loads and imports add values while the current entries take less than loadShare of the capacity.
+	loadShare = 0.8
+	// Cleaning a slab of which evictionShare is current would copy too much for the space that it frees. A full cache
+	// that finds no emptier one evicts instead.
+	evictionShare = 0.9
 	// maxCopiedSlabCount bounds the slabs whose entries one call of reclaimMemory keeps.
 	maxCopiedSlabCount = 16
 )
@@ -135,9 +137,7 @@ func (c *Cache) reclaimMemory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for count := 0; c.size.Load() > c.capacity; count++ {
-		canCopy, historySize := count < maxCopiedSlabCount, c.historySize.Load()
-		shouldClean := canCopy && float64(c.currentSize.Load()-historySize) <= evictionShare*float64(c.capacity-historySize)
-		if (!shouldClean || !c.cleanSlab()) && !c.evictSlab(canCopy) {
+		if canCopy := count < maxCopiedSlabCount; (!canCopy || !c.cleanSlab()) && !c.evictSlab(canCopy) {
 			return
 		}
 	}

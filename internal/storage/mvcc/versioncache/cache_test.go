@@ -116,6 +116,23 @@ func TestOverwritesDoNotDisplaceKeysThatFillFourFifthsOfTheCache(t *testing.T) {
 	}
 }
 
+func TestOverwritesOfPopularKeysDoNotDisplaceKeysThatNearlyFillTheCache(t *testing.T) {
+	const keyCount = 3500
+	cache, random := NewCache(8<<20, 0), rand.New(rand.NewPCG(1, 2))
+	tables := [...]*cacheTable{newCompleteTable(cache), newCompleteTable(cache)}
+	for _, table := range tables {
+		table.putValues("k", keyCount)
+	}
+	require.Greater(t, cache.currentSize.Load(), cache.capacity*9/10)
+	for index := range 50_000 {
+		tables[index%2].putValue(fmt.Sprint("k", int(math.Pow(keyCount, random.Float64()))), 1000)
+		require.LessOrEqual(t, cache.size.Load(), cache.capacity)
+	}
+	for _, table := range tables {
+		require.Equal(t, keyCount, table.countCachedValues("k", keyCount))
+	}
+}
+
 func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 	for _, capacity := range []int64{0, 1 << 10, 16 << 10, 256 << 10, 16 << 20} {
 		table, random, histories := newCompleteTable(NewCache(capacity, 0)), rand.New(rand.NewPCG(1, 2)), map[string][]domain.KeyValue{}
