@@ -100,7 +100,10 @@ func skipJSONSpace(text []byte) []byte {
 }
 
 // measureJSONValue returns the length of the member's value that starts text, or 0 if text ends first.
-func measureJSONValue(text []byte) int {
+func measureJSONValue(text []byte) int { return measureJSONTokens(text, hasJSONMasks) }
+
+// measureJSONTokens has the same result with and without usesBlocks.
+func measureJSONTokens(text []byte, usesBlocks bool) int {
 	depth := 0
 	for index := 0; index < len(text); index++ {
 		switch character := text[index]; character {
@@ -111,7 +114,15 @@ func measureJSONValue(text []byte) int {
 				}
 			}
 		case '{', '[':
-			depth++
+			length := -1
+			if usesBlocks {
+				length = findContainerEnd(text[index:])
+			}
+			if usesBlocks = length >= 0; usesBlocks {
+				index += length
+			} else {
+				depth++
+			}
 		case '}', ']':
 			if depth--; depth < 0 {
 				return index
