@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -34,6 +35,7 @@ type matchScanner struct {
 	// batch holds the candidates that are not yet in reply, and batchBytes the stored size of their values.
 	batch      []candidate
 	batchBytes int
+	deferred   []*domain.KeyValue
 
 	remainingBytes, examinedBytes, examinedCount int
 }
@@ -123,13 +125,32 @@ func (m *matchScanner) addCandidate() error {
 	}
 	index := len(m.batch)
 	m.batch, m.batchBytes = append(m.batch, candidate{KeyValue: version}), m.batchBytes+len(version.Key)+m.versions.getValueSize()
-	if value, isCached := m.store.peekValue(version.Key, version.ModRevision); isCached {
-		m.testValue(index, value, domain.RequestID{})
-	} else if stored, isDeferred := m.loader.batch.AddValue(m.versions.Iterator, index); !isDeferred {
+	if stored, isDeferred := m.loader.batch.AddValue(m.versions.Iterator, index); !isDeferred {
+		var value []byte
 		value, _, err = decodeValue(stored)
 		m.testValue(index, value, domain.RequestID{})
 	}
 	return err
+}
+
+// testCachedValues tests the values that the loader has deferred and the cache has. No such value is empty.
+func (m *matchScanner) testCachedValues() {
+	m.deferred = m.deferred[:0]
+	for index := range m.loader.batch.ListItems() {
+		m.deferred = append(m.deferred, &m.batch[index].KeyValue)
+	}
+	m.store.cache.PeekValues(m.deferred)
+	following := m.deferred
+	m.loader.batch.RemoveItems(func(index int) (isCached bool) {
+		if following = following[1:]; len(following) > 0 && following[0].Value != nil {
+			cpucache.PrefetchSlice(following[0].Value)
+		}
+		value := m.batch[index].Value
+		if m.batch[index].Value = nil; value != nil {
+			m.testValue(index, value, domain.RequestID{})
+		}
+		return value != nil
+	})
 }
 
 func (m *matchScanner) testValue(index int, value []byte, _ domain.RequestID) {
@@ -148,6 +169,7 @@ func (m *matchScanner) isFull() bool {
 
 // finishBatch moves the matches of the batch to the reply. It returns errPageComplete if one does not fit.
 func (m *matchScanner) finishBatch() error {
+	m.testCachedValues()
 	if err := m.loader.visitValues(m.testValue); err != nil {
 		return err
 	}

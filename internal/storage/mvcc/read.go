@@ -72,10 +72,3 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 	}
 	return version.HideTombstone(), nil
 }
-
-// peekValue returns the value of the live version of key at modRevision, if that is cached. It does not count as a
-// use, so a scan keeps nothing in the cache.
-func (s *Store) peekValue(key string, modRevision domain.Revision) (value []byte, isFound bool) {
-	version, _ := s.cache.NewKey(key).GetVersion(modRevision, false)
-	return version.Value, version.ModRevision == modRevision
-}
