@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
@@ -138,7 +136,7 @@ func TestBlockedFilteredListsHoldNoTurn(t *testing.T) {
 }
 
 // API priority and fairness gives a long list ten seats, and a point request one.
-func TestKnownIssueListsOfADeadShardHoldMoreSeatsThanPointRequests(t *testing.T) {
+func TestListsOfADeadShardHoldAboutAsManySeatsAsPointRequests(t *testing.T) {
 	const seatsPerList, listCount = 10, 100
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	s.deadShard, s.outageDuration = 3, shardclient.OutageTimeout
@@ -153,9 +151,25 @@ func TestKnownIssueListsOfADeadShardHoldMoreSeatsThanPointRequests(t *testing.T)
 			seatCount += seatsPerList
 		}
 	}
-	var violation error
-	if seatCount > max(shardclient.MaxOutageWaiters, seatsPerList) {
-		violation = fmt.Errorf("the waiting lists hold %d seats", seatCount)
+	require.Equal(t, seatsPerList, seatCount)
+}
+
+func TestPinnedReadsOfADeadShardCountAsPointRequests(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.deadShard, s.outageDuration = 1, shardclient.OutageTimeout
+	var calls []*listCall
+	for range 100 {
+		calls = append(calls, s.startList(ListRequest{Span: keyspace.NewKeySpan(s.keyValues[0].Key), Revision: syntheticRevision}, 0))
 	}
-	knownissue.ExpectFailure(t, violation, "the waiting lists hold")
+	s.RunFor(2 * refreshInterval)
+	require.Len(t, slices.DeleteFunc(calls, func(call *listCall) bool { return call.isDone }), shardclient.MaxOutageWaiters)
+}
+
+// One list must keep waiting, since its scans find the next leader.
+func TestListWithSeveralSpansOnADeadShardWaits(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.deadShard, s.outageDuration = 1, shardclient.OutageTimeout
+	call := s.startList(ListRequest{Span: podsSpan, Limit: 500}, 0)
+	s.RunFor(2 * refreshInterval)
+	require.False(t, call.isDone)
 }

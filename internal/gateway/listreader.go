@@ -253,7 +253,7 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 func (r *listReader) tryScan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (scanResult, error) {
 	g := r.gateway
 	shard := g.getState().Routing.FindRoute(request.Span.Start).Shard
-	if g.admission.exceedsOutageLimit(shard, 1) {
+	if g.admission.exceedsOutageLimit(shard, r.List) {
 		return scanResult{}, newShardDownError(request.Span.Start)
 	}
 	if request.Limit > 0 {

@@ -49,7 +49,7 @@ func TestFewListsWaitForAShardThatIsDown(t *testing.T) {
 	s.outageDuration = shardclient.OutageTimeout - time.Millisecond
 	require.Equal(t, len(calls), countWaitingLists())
 	s.outageDuration = shardclient.OutageTimeout
-	require.Equal(t, shardclient.MaxOutageWaiters, countWaitingLists())
+	require.Equal(t, 1, countWaitingLists())
 	require.ErrorIs(t, s.runList(ListRequest{Span: getNamespaceSpan(2)}).err, ErrShardDown)
 	require.NoError(t, s.runList(ListRequest{Span: getNamespaceSpan(1)}).err)
 }
