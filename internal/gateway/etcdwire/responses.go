@@ -5,6 +5,7 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
@@ -109,6 +110,8 @@ func (r *RangeResponse) AppendChunk(buffer []byte, minSize int) ([]byte, error) 
 		if len(buffer)-start >= minSize {
 			return buffer, nil
 		}
+		// The next value arrives in the processor's cache while this one is decompressed.
+		cpucache.PrefetchSlice(r.KeyValues[min(r.encodedCount+1, len(r.KeyValues)-1)].Value)
 		var err error
 		if buffer, err = appendKeyValue(buffer, 2, &r.KeyValues[r.encodedCount]); err != nil {
 			return buffer, err
