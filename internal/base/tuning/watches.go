@@ -20,6 +20,6 @@ type Watches struct {
 func drawWatches(random *rand.Rand) Watches {
 	return Watches{
 		StreamWindowBytes: drawValue[int64](random, 8<<20, 512), TurnBytes: drawValue[int64](random, 64<<10, 1),
-		LongReplayBytes: drawValue[int64](random, 2<<20, 1), ReplayRestartPeriod: drawValue(random, 5*time.Second, 0),
+		LongReplayBytes: drawValue[int64](random, 2<<20, 1), ReplayRestartPeriod: drawValue(random, 15*time.Second, 0),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -145,4 +146,25 @@ func TestSuspendedReplayMeasuresItsWriteRate(t *testing.T) {
 	require.True(t, m.hub.topicsBySpan[w.Span][0].isSuspended())
 	m.putEachMillisecond(3, 1, lag+time.Second)
 	require.Less(t, len(c.selectExpected(w, m.revision)), 100)
+}
+
+func TestSeveralReplaysKeepUpWithAShardThatAppliesLate(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.value = make([]byte, busyValueSize)
+	c := m.openClient()
+	for _, end := range []string{"b", "c"} {
+		c.create(Request{Span: keyspace.Span{Start: getNamespacePrefix(2), End: getNamespacePrefix(2) + end}, StartRevision: 1})
+	}
+	m.putEachMillisecond(2, 1, 2*time.Second)
+	m.shards[2].applyDelay = time.Second
+	m.putEachMillisecond(2, 1, 2*time.Second)
+	for index := range 12 {
+		if index < len(c.watches) {
+			m.gateway.Run(m.hub.topics[index].evictEvents)
+		}
+		m.putEachMillisecond(2, 1, 1100*time.Millisecond)
+		for _, w := range c.watches {
+			require.Less(t, len(m.events)-w.eventCount, 4*eventsInOneSecond)
+		}
+	}
 }

@@ -19,6 +19,8 @@ const (
 	reservationStallTimeout = time.Second
 	// A replay that has run for replayTimeSlice without reducing its lag moves to the end of the queue.
 	replayTimeSlice = 10 * time.Second
+	// A topic that has been current is not postponed within maxExemptLag. It may only trail a shard that applies late.
+	maxExemptLag = 4 * time.Second
 )
 
 // replayState describes the reads of a topic since it was opened or last current.
@@ -60,7 +62,7 @@ func (s *source) recordContention() {
 func (h *Hub) orderReplays() {
 	var queue []*topic
 	for _, t := range h.topics {
-		if t.replay.readBytes >= h.loop.Tuning.Watches.LongReplayBytes && t.isBehind() {
+		if t.replay.readBytes >= h.loop.Tuning.Watches.LongReplayBytes && t.isBehind() && !t.hasExcessOverlap {
 			queue = append(queue, t)
 		} else {
 			t.replay.hasReservation = false
@@ -73,9 +75,9 @@ func (h *Hub) orderReplays() {
 		if t.replay.isPostponed || t.Log.Through > t.replay.progress.revision {
 			t.replay.progress = revisionSample{now, t.Log.Through}
 		}
-		isPostponed := false
+		isPostponed, isExempt := false, t.lastCurrentTime > 0 && h.measureAge(t.Log.Through) < maxExemptLag
 		for _, s := range t.sources {
-			if len(s.ListGaps()) > 0 && isReserved[s.route.Shard] {
+			if !isExempt && len(s.ListGaps()) > 0 && isReserved[s.route.Shard] {
 				isPostponed = true
 				s.recordContention()
 			}

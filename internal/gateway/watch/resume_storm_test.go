@@ -176,7 +176,7 @@ func TestSeriesOfOldWatchesStarvesNoReplay(t *testing.T) {
 	const lag = 20 * time.Second
 	m := newResumeModel(t, 1, 4, lag)
 	c := m.resumeWatches(1, "oldest first", true, time.Second)
-	for range 30 {
+	for range 60 {
 		other := m.resumeWatches(1, "oldest first", true, time.Second)
 		m.gateway.Run(other.stream.Close)
 	}
