@@ -57,7 +57,7 @@ func writeScrub(w writer, host *rafthost.Statistics) {
 func writeShards(w writer, service *replica.Statistics) {
 	w.writeGauge("storage_scans_queued", "Scans and history reads that wait on the storage node.", float64(service.QueuedScanCount))
 	w.writeGauge("value_cache_capacity_bytes", "Memory for the latest versions of the node's keys.", float64(service.Cache.Capacity))
-	w.writeGauge("value_cache_size_bytes", "Size of the cached latest versions. The cache evicts from about 90% of its capacity.", float64(service.Cache.CurrentSize))
+	w.writeGauge("value_cache_size_bytes", "Size of the cached latest versions. The cache evicts from 80 to 90% of its capacity.", float64(service.Cache.CurrentSize))
 	w.writeStages("round_stage_duration_seconds", "Time that a round of writes spends in each stage.", map[string]*measure.Histogram{
 		"queue": &service.Rounds.Queue, "sequencer": &service.Rounds.Allocation, "commit": &service.Rounds.Commit,
 	})

@@ -18,7 +18,7 @@ const (
 	loadShare = 0.8
 	// Cleaning a slab of which evictionShare is current would copy too much for the space that it frees. A full cache
 	// that finds no emptier one evicts instead.
-	evictionShare = 0.9
+	evictionShare = 0.8
 	// maxCopiedSlabCount bounds the slabs whose entries one call of reclaimMemory keeps.
 	maxCopiedSlabCount = 16
 )

@@ -117,13 +117,13 @@ func TestOverwritesDoNotDisplaceKeysThatFillFourFifthsOfTheCache(t *testing.T) {
 }
 
 func TestOverwritesOfPopularKeysDoNotDisplaceKeysThatNearlyFillTheCache(t *testing.T) {
-	const keyCount = 3500
+	const keyCount = 3300
 	cache, random := NewCache(8<<20, 0), rand.New(rand.NewPCG(1, 2))
 	tables := [...]*cacheTable{newCompleteTable(cache), newCompleteTable(cache)}
 	for _, table := range tables {
 		table.putValues("k", keyCount)
 	}
-	require.Greater(t, cache.currentSize.Load(), cache.capacity*9/10)
+	require.Greater(t, cache.currentSize.Load(), cache.capacity*86/100)
 	for index := range 50_000 {
 		tables[index%2].putValue(fmt.Sprint("k", int(math.Pow(keyCount, random.Float64()))), 1000)
 		require.LessOrEqual(t, cache.size.Load(), cache.capacity)
