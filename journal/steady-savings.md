@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the reference load with 4M objects, 238801ee took 10.4 cores against a target of 8 and [a roofline of 6.7](steady-load.md#roofline). **The changes below save about 0.2 cores by estimate, so the target is still missed.**
+At the reference load with 4M objects, 238801ee took 10.4 cores against a target of 8 and [a roofline of 6.7](steady-load.md#roofline). **The changes below save under 0.1 cores by estimate, so the target is still missed.**
 They were not measured separately at full size.
 
 *Scaled* runs have one gateway, three storage nodes and 200,000 objects, at 0.16 of the rates on 3 or 4 CPUs of a shared Xeon VM. They take 2.1 to 2.5 cores, and do not resolve less than 5% of that.
@@ -11,9 +11,11 @@ They were not measured separately at full size.
 
 | Change | Before, at full size | Its own effect |
 |---|---|---|
-| `base/crc32c` checks values and the log with carry-less multiplications. The standard library combines three streams through tables. Without AVX-512 and `VPCLMULQDQ`, it still does the work. | 0.40 cores | A value of about 1,150 bytes takes 71 ns instead of 158, and 570 instead of 740 from memory. Scaled, all CRCs take 0.03 to 0.04 cores in three runs, against 0.06 in one. |
 | A write buffer sorts integers that hold five bytes of each key | 0.07 cores | `BenchmarkAddRecords`: 359 ns a record instead of 506, with the merges |
 | A drain prefetches its records | 0.07 cores | `BenchmarkCopyRecords`: 563 ns a record instead of 713 |
+
+Not kept: 714bb114 computes the checksums of values and of the log, which take 0.40 cores, with AVX-512's carry-less multiplications. A value of about 1,150 bytes took 71 ns
+instead of 158, and 570 instead of 740 from memory. That is assembly beside the standard library's routine, and the brief requires Go.
 
 ## Why reads miss the version cache
 
@@ -42,7 +44,7 @@ A build takes 6 CPU-minutes, so no profile is committed.
 
 | Idea | At most, cores | Why not |
 |---|---|---|
-| Verify a read's value once in the gateway | 0.06, before `crc32c` | The first check sends the read to another replica, and the second covers the time in the gateway's memory |
+| Verify a read's value once in the gateway | 0.06 | The first check sends the read to another replica, and the second covers the time in the gateway's memory |
 | Avoid the ACKs that a read of a socket sends | 0.12 | [`TCP_QUICKACK` does not prevent them](worker-dispatch.md#built-and-not-kept) |
 | Avoid the clearing of socket buffers | 0.18 | The kernel clears each new page, and copies what it sends over loopback |
 | Another congestion control | 0.03 | That is all of `bbr_main` |

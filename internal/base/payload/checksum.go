@@ -3,20 +3,21 @@ package payload
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"unsafe"
-
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 )
 
 // ErrAltered reports a stored value that differs from what a gateway encoded for its key.
 var ErrAltered = errors.New("the stored value does not match its checksum")
 
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
 // computeChecksum covers key, the codec byte and the body of stored, which has a checked header.
 func computeChecksum(key string, stored []byte) uint32 {
-	// A conversion to []byte would allocate, because the argument of UpdateChecksum escapes.
+	// A conversion to []byte would allocate, because the argument of Update escapes.
 	keyBytes := unsafe.Slice(unsafe.StringData(key), len(key))
-	checksum := crc32c.UpdateChecksum(uint32(len(key))<<8|uint32(stored[0]), keyBytes)
-	return crc32c.UpdateChecksum(checksum, stored[checkedHeaderSize:])
+	checksum := crc32.Update(uint32(len(key))<<8|uint32(stored[0]), castagnoliTable, keyBytes)
+	return crc32.Update(checksum, castagnoliTable, stored[checkedHeaderSize:])
 }
 
 // IsIntact reports whether stored matches its checksum as the value of key, or is in a form that has no

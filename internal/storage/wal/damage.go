@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
 	"syscall"
 
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -134,16 +134,16 @@ func findRecordWithDamagedData(contents []byte, id segmentID, offset int) []byte
 	if err != nil {
 		return nil
 	}
-	checksum, zeroData := crc32c.ComputeChecksum(encoded[12:end]), make([]byte, len(encoded))
+	checksum, zeroData := crc32.Checksum(encoded[12:end], checksumTable), make([]byte, len(encoded))
 	for _, update := range metadata.updates {
 		for _, entry := range update.entries {
 			// A CRC is linear: crc(a + b) = crc(a + zeros) ^ crc(zeros) ^ crc(b), with len(b) zeros.
 			data := zeroData[:entry.length]
-			checksum = crc32c.UpdateChecksum(checksum, data) ^ crc32c.ComputeChecksum(data) ^ entry.checksum
+			checksum = crc32.Update(checksum, checksumTable, data) ^ crc32.Checksum(data, checksumTable) ^ entry.checksum
 			end += int64(entry.length)
 		}
 	}
-	if crc32c.UpdateChecksum(checksum, zeroData[end:]) != binary.LittleEndian.Uint32(encoded[8:]) {
+	if crc32.Update(checksum, checksumTable, zeroData[end:]) != binary.LittleEndian.Uint32(encoded[8:]) {
 		return nil
 	}
 	return encoded

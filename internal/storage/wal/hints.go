@@ -3,12 +3,12 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -36,7 +36,7 @@ func (f hintFile) writeHint(slot int, fields hint) error {
 	for _, field := range fields {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
 	}
-	_, err := f.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32c.ComputeChecksum(encoded)), int64(slot*hintSlotSize))
+	_, err := f.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable)), int64(slot*hintSlotSize))
 	return err
 }
 
@@ -54,7 +54,7 @@ func readHints(fs vfs.FS, directory string) ([]hint, error) {
 	hints := make([]hint, max(len(contents)/hintSlotSize, 1))
 	for slot := range len(contents) / hintSlotSize {
 		encoded := contents[slot*hintSlotSize:]
-		if binary.LittleEndian.Uint32(encoded[hintSize:]) == crc32c.ComputeChecksum(encoded[:hintSize]) {
+		if binary.LittleEndian.Uint32(encoded[hintSize:]) == crc32.Checksum(encoded[:hintSize], checksumTable) {
 			for index := range hints[slot] {
 				hints[slot][index] = binary.LittleEndian.Uint64(encoded[8*index:])
 			}

@@ -13,6 +13,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
@@ -20,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -196,7 +196,7 @@ func (l *Log) describeBatch(batch Batch) (*record, error) {
 			}
 			described.entries[offset] = entryRecord{
 				term: entry.GetTerm(), entryType: entry.GetType(),
-				length: uint32(len(entry.Data)), checksum: crc32c.ComputeChecksum(entry.Data),
+				length: uint32(len(entry.Data)), checksum: crc32.Checksum(entry.Data, checksumTable),
 			}
 			size += len(entry.Data)
 		}

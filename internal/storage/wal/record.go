@@ -3,12 +3,12 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -32,6 +32,8 @@ const (
 	// recordAddressSize covers the sequence and the offset.
 	recordAddressSize = 8
 )
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // record is the metadata of one Write or of a checkpoint.
 type record struct {
@@ -124,7 +126,7 @@ func (v *valueRecord) code(c *codec.Codec) {
 
 func encodeFileHeader(version uint32) []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), version)
-	return binary.LittleEndian.AppendUint32(header, crc32c.ComputeChecksum(header))
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
 }
 
 // segmentID is what each record of a segment repeats in its header.
@@ -174,7 +176,7 @@ func appendRecord(buffer []byte, id segmentID, offset int64, metadata *record, u
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(offset))
 	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(encoded[16:], uint32(dataOffset-start-id.getHeaderSize()))
-	binary.LittleEndian.PutUint32(encoded[8:], crc32c.ComputeChecksum(encoded[12:]))
+	binary.LittleEndian.PutUint32(encoded[8:], crc32.Checksum(encoded[12:], checksumTable))
 	return buffer, dataOffset
 }
 
@@ -202,7 +204,7 @@ func delimitRecord(contents []byte, id segmentID, offset int) []byte {
 // findRecord returns the record at offset, or nil if there is none with a valid checksum.
 func findRecord(contents []byte, id segmentID, offset int) []byte {
 	encoded := delimitRecord(contents, id, offset)
-	if encoded == nil || binary.LittleEndian.Uint32(encoded[8:]) != crc32c.ComputeChecksum(encoded[12:]) {
+	if encoded == nil || binary.LittleEndian.Uint32(encoded[8:]) != crc32.Checksum(encoded[12:], checksumTable) {
 		return nil
 	}
 	return encoded

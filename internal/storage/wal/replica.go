@@ -3,12 +3,12 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -156,7 +156,7 @@ func (r entryRead) execute() (*raftpb.Entry, error) {
 		data = make([]byte, r.length)
 		_, err = r.segment.file.ReadAt(data, r.address-r.segment.startAddress)
 	}
-	if err == nil && crc32c.ComputeChecksum(data) != r.checksum {
+	if err == nil && crc32.Checksum(data, checksumTable) != r.checksum {
 		err = errors.New("checksum mismatch")
 	} else if err != nil && !isDamage(err) {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/base/crc32c"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
 
@@ -152,7 +151,7 @@ func (t tail) hasIntactBody() bool {
 	}
 	length := min(getPaddedLength(int(dataOffset+metadata.getDataLength())), len(t.data))
 	header := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(length)), t.data[16:recordHeaderSize], []byte(t.salt))
-	checksum := crc32c.UpdateChecksum(crc32c.ComputeChecksum(header), t.data[t.getHeaderSize():length])
+	checksum := crc32.Update(crc32.Checksum(header, checksumTable), checksumTable, t.data[t.getHeaderSize():length])
 	return checksum == binary.LittleEndian.Uint32(t.data[8:]) && t.isInWrittenSector(0, length)
 }
 
@@ -162,7 +161,7 @@ func (t tail) hasFlippedBit(length int) bool {
 	if length > len(t.data) {
 		return false
 	}
-	syndrome := binary.LittleEndian.Uint32(t.data[8:]) ^ crc32c.ComputeChecksum(t.data[12:length])
+	syndrome := binary.LittleEndian.Uint32(t.data[8:]) ^ crc32.Checksum(t.data[12:length], checksumTable)
 	if bits.OnesCount32(syndrome) == 1 {
 		return t.isInWrittenSector(8, length)
 	}
