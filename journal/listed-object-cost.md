@@ -3,7 +3,7 @@
 ## Problem
 
 A relist storm with 4M objects lists 20.6M objects of 3 KB, 1.2 KB as stored, in pages of 500. At 238801ee each cost the servers about 9 µs.
-The aim was 4 µs. **It is missed:** the changes below save about 1.3 µs.
+The aim was 4 µs. **It is missed:** the kept changes save about 0.4 µs in benchmarks, and have not been measured in a storm by themselves.
 
 ## Roofline
 
@@ -19,11 +19,11 @@ The measured column is from a profile of that storm on 16 cores, at about 230,00
 | Sending 3 KB to the client | 1.5 | 1.0 | The kernel again, which on loopback also runs the receiver's TCP |
 | Sum | 8.8 | About 3 | |
 
-## Decompression
+## A decoder in assembly: not kept
 
-`s2.Decode` branches on the kind and the length of each element. The decoder in `internal/base/payload` makes one masked 64-byte move for either kind, so it
+`s2.Decode` branches on the kind and the length of each element. The decoder of commit 3981b2d8 makes one masked 64-byte move for either kind, so it
 needs no slack behind its buffers and no separate loop for their ends. It requires AVX-512 with VBMI2. Other processors, and any block that it refuses, use `s2.Decode`.
-The stored format is unchanged.
+The stored format is unchanged. **It was removed because the system is written in Go,** and an earlier form in Go had gained nothing ([worker-dispatch.md](worker-dispatch.md)).
 
 Medians of three runs over 4,096 values on a shared Xeon, in µs. The pods are one object with four random changes each, which favors the branches of `s2.Decode`.
 
@@ -43,8 +43,8 @@ The loop is bound by its instructions. Shortening it from about 38 to 30 raised 
 | Change | Benchmark | Before, ns | After |
 |---|---|---|---|
 | A page hashes and verifies each key once, and opens the block records only beyond its first block | `BenchmarkListPages` | 1,521, 1,448, 1,349 | 1,289, 1,306, 1,135 |
-| The gateway prefetches the next value during decompression | `BenchmarkListedObject` | 1,524, 1,459, 1,405, 1,429 | 1,293, 1,312, 1,253, 1,286 |
-| Not kept: a prefetch inside the decoder instead | The same | The same | 1,424, 1,381, 1,406, 1,423 |
+| The gateway prefetches the next value during decompression | `BenchmarkListedObject` | 2,593, 2,557, 2,546, 2,450 | 2,403, 2,347, 2,405, 2,236 |
+| Not kept: the assembly decoder, with a prefetch inside it instead | The same | 1,524, 1,459, 1,405, 1,429 | 1,424, 1,381, 1,406, 1,423 |
 | Not kept: the gateway does not clear a frame's buffer | `BenchmarkListPage`, with `GOGC=15` | 2,144, 2,073, 2,283 | 2,110, 2,190, 2,208 |
 | Not kept: that, and the replica prefetches values while it encodes | The same | The same | 2,082, 2,172, 2,143 |
 
@@ -52,7 +52,7 @@ The last two only move the cache misses: from the clearing to the kernel's copy,
 
 ## In a storm
 
-300,000 objects at 3% of the reference rates, with the servers on two cores. The runs alternated between 238801ee and that commit with only these changes. None had a violation.
+300,000 objects at 3% of the reference rates, with the servers on two cores. The runs alternated between 238801ee and that commit with the two kept changes **and the assembly decoder**. None had a violation.
 
 | CPU-seconds | Before | After |
 |---|---|---|
@@ -61,7 +61,7 @@ The last two only move the cache misses: from the clearing to the kernel's copy,
 | All steps of the roofline, with the socket writes of other responses | 18.8, 18.2, 18.3 | 14.8, 17.0, 16.7 |
 | The last watch is current after, s | 21.8, 24.0, 22.8 | 16.7, 23.3, 22.3 |
 
-The gain of the scan is within the noise there.
+Most of the gain is the decoder's. That of the scan is within the noise there.
 
 ## Not tried
 

@@ -94,7 +94,7 @@ The gateway's total cannot resolve that gain, and it depends on private fields, 
 | Attempt | Result |
 |---|---|
 | Recycle the values of reads (`experiments/recycled-read-values.patch`) | 1.497 cores against 1.485 without it. I expected 2%. Probably the miss on new memory becomes one on memory that another core has read. |
-| A Snappy decoder without branches on the kind of an element (with AVX2) | 0.65 µs instead of 0.86 for 3 KB, and 1.1% of a gateway. It takes twice as long for 400 bytes, and its form in Go gained nothing. [listed-object-cost.md](listed-object-cost.md) has a later one, which was kept. |
+| A Snappy decoder without branches on the kind of an element (`experiments/branchless-snappy.patch`; it requires AVX2) | 0.65 µs instead of 0.86 for 3 KB, and 1.1% of a gateway. It takes twice as long for 400 bytes, and its form in Go gained nothing. That does not pay for assembly on the path of every value. |
 | Edge-triggered epoll | 0.45% of a gateway. Data that arrives with a FIN would need a case of its own. |
 | `TCP_QUICKACK` off before each read | The ACKs remain, and the call costs 0.8%. |
 | Encode 64 KiB of responses, and then write them all; prefetch the next ready connection | Within 2%, in both directions |

@@ -104,9 +104,6 @@ func AppendDecoded(buffer, stored []byte) ([]byte, error) {
 	}
 	start, end := len(buffer), len(buffer)+length
 	buffer = slices.Grow(buffer, length)
-	if _, lengthSize := binary.Uvarint(body); tryDecodeElements(buffer[start:end], body[lengthSize:]) {
-		return buffer[:end], nil
-	}
 	if _, err := s2.Decode(buffer[start:end:end], body); err != nil {
 		return buffer, fmt.Errorf("decompress a stored value: %w", err)
 	}

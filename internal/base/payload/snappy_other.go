@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package payload
-
-func tryDecodeElements(_, _ []byte) bool { return false }
