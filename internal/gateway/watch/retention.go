@@ -13,7 +13,7 @@ import (
 //  2. its feeds, until its first watcher has consumed what it holds;
 //  3. all its events, if it is among the largest topics and the limit is nearly reached.
 //
-// Only the last step makes a watcher's events cross the network twice.
+// A replay releases its feeds earlier. Only the last step makes a watcher's events cross the network twice.
 const (
 	// logRetention is how long a log keeps an event for new watchers, if memory allows.
 	logRetention = time.Second
