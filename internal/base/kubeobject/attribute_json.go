@@ -100,29 +100,14 @@ func skipJSONSpace(text []byte) []byte {
 }
 
 // measureJSONValue returns the length of the member's value that starts text, or 0 if text ends first.
-func measureJSONValue(text []byte) int { return measureJSONTokens(text, hasJSONMasks) }
-
-// measureJSONTokens has the same result with and without usesBlocks.
-func measureJSONTokens(text []byte, usesBlocks bool) int {
+func measureJSONValue(text []byte) int {
 	depth := 0
 	for index := 0; index < len(text); index++ {
 		switch character := text[index]; character {
 		case '"':
-			for index++; index < len(text) && text[index] != '"'; index++ {
-				if text[index] == '\\' {
-					index++
-				}
-			}
+			index = findStringEnd(text, index)
 		case '{', '[':
-			length := -1
-			if usesBlocks {
-				length = findContainerEnd(text[index:])
-			}
-			if usesBlocks = length >= 0; usesBlocks {
-				index += length
-			} else {
-				depth++
-			}
+			depth++
 		case '}', ']':
 			if depth--; depth < 0 {
 				return index
@@ -134,6 +119,24 @@ func measureJSONTokens(text []byte, usesBlocks bool) int {
 		}
 	}
 	return 0
+}
+
+// findStringEnd returns the index of the quote that closes the one at start, or len(text).
+func findStringEnd(text []byte, start int) int {
+	for end := start; ; {
+		length := bytes.IndexByte(text[end+1:], '"')
+		if length < 0 {
+			return len(text)
+		}
+		end += 1 + length
+		backslashCount := 0
+		for text[end-1-backslashCount] == '\\' {
+			backslashCount++
+		}
+		if backslashCount%2 == 0 {
+			return end
+		}
+	}
 }
 
 // findJSONPath treats null as Absent. It returns Unknown if a member of path is repeated, or its parent is not an object.

@@ -56,3 +56,21 @@ func TestDeepPathReadsTheObjectOnce(t *testing.T) {
 	require.Equal(t, Present, presence)
 	require.Equal(t, "true", string(value))
 }
+
+// Indexes of format version 6 store the results of a loop over bytes, also for malformed text.
+func TestStringEndsWhereALoopOverBytesDoes(t *testing.T) {
+	const alphabet, length, textCount = `"\x`, 8, 6561
+	for number := range textCount {
+		text := []byte(`\"`)
+		for range length {
+			text, number = append(text, alphabet[number%len(alphabet)]), number/len(alphabet)
+		}
+		expected := 2
+		for ; expected < len(text) && text[expected] != '"'; expected++ {
+			if text[expected] == '\\' {
+				expected++
+			}
+		}
+		require.Equal(t, min(expected, len(text)), findStringEnd(text, 1), "%s", text)
+	}
+}

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package kubeobject
-
-const hasJSONMasks = false
-
-func readJSONMasks(*[jsonBlockSize]byte, *jsonMasks) { panic("readJSONMasks requires hasJSONMasks") }
