@@ -42,6 +42,7 @@ A running page is cut after 35 s, and then discards what it has read ahead on la
 
 500,000 pods of 3 KB in JSON, three storage nodes and two gateways on five cores, and `kshard-apiserver` on three. Each row is one run on a busy host. The script measures a list
 with eight at a time, and starts as many as make up the stated work. The last three builds had the assembly that the next section describes.
+Without it, a list takes 2.5 CPU seconds at eight at a time; no storm was run on that build.
 
 | Lists | Work, s | All ended after, s | Storage CPU for each list, s: in the storm; eight at a time | Failed requests |
 |---|---|---|---|---|
