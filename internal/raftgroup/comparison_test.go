@@ -209,3 +209,24 @@ func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
 		disk = copied.copyDisk()
 	}
 }
+
+func TestComparisonYieldsToScansAndFinishes(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, rafthost.Options{ScrubInterval: noScrub})
+	c.commitRandomBytes(leader, 2<<20)
+	comparer, scrubber := leader.getGroup().GetComparer(), leader.host.GetGroupSet().GetScrubber()
+	measureChecksumTime := func(scanBytesPerSecond int) (elapsed time.Duration) {
+		const stepDuration = 10 * time.Millisecond
+		leader.Run(leader.getGroup().RequestComparison)
+		for ; comparer.GetChecksum() == "" && elapsed < time.Minute; elapsed += stepDuration {
+			scrubber.RecordScan(int(float64(scanBytesPerSecond) * stepDuration.Seconds()))
+			c.RunFor(stepDuration)
+		}
+		c.RunFor(5 * time.Second)
+		return elapsed
+	}
+	idleTime := measureChecksumTime(0)
+	require.Less(t, measureChecksumTime(integrity.ScrubBytesPerSecond/10), idleTime*3/2)
+	stormTime := measureChecksumTime(100 * integrity.ScrubBytesPerSecond)
+	require.Greater(t, stormTime, 3*idleTime)
+	require.Less(t, stormTime, 5*idleTime)
+}

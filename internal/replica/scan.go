@@ -117,8 +117,9 @@ type scanCallback func(reply wire.ShardReply, releaseSlot func())
 func (r *replica) newScanResponder(caller eventloop.Caller, hasPriority bool) scanCallback {
 	return func(reply wire.ShardReply, releaseSlot func()) {
 		*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
-		startTime := r.loop.GetTime()
-		r.service.scanPacer.paceReply(wire.GetPageBytes(reply), hasPriority, func() {
+		startTime, byteCount := r.loop.GetTime(), wire.GetPageBytes(reply)
+		r.service.host.GetGroupSet().GetScrubber().RecordScan(byteCount)
+		r.service.scanPacer.paceReply(byteCount, hasPriority, func() {
 			r.service.scanTimes.Pacer.AddDuration(r.loop.GetTime() - startTime)
 			r.loop.Reply(caller, reply)
 			releaseSlot()

@@ -17,6 +17,8 @@ const (
 	defaultScrubInterval = 30 * time.Second
 	// ScrubBytesPerSecond limits the scrub's read rate.
 	ScrubBytesPerSecond = 32 << 20
+	// The node's scans count toward that rate, but leave the scrub at least 1/maxScanSlowdown of it.
+	maxScanSlowdown = 4
 	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
 	scrubDelayFactor = 10
 	// Each database waits for a random time of up to 1/checkpointDelayDivisor of the interval. Its checkpoint
@@ -42,6 +44,8 @@ type Scrubber struct {
 	task *eventloop.Task
 	// ReadBudget paces the passes together with the checksums of all replicas.
 	ReadBudget flowcontrol.TokenBucket
+	// scanBytes is the size of the scans that chargeBytes has yet to charge.
+	scanBytes  int
 	statistics ScrubStatistics
 }
 
@@ -91,8 +95,18 @@ func (s *Scrubber) runPasses(task *eventloop.Task) {
 	}
 }
 
-// chargeBytes suspends task for the time that a read of byteCount bytes may take.
+// RecordScan makes the scrub yield to a client's scan of byteCount bytes. It remembers one second of its rate at most.
+func (s *Scrubber) RecordScan(byteCount int) {
+	s.scanBytes = min(s.scanBytes+byteCount, ScrubBytesPerSecond)
+}
+
+// chargeBytes suspends task for the time that a read of byteCount bytes may take. A disk that is low on space
+// yields to no scan, because a comparison retains files.
 func (s *Scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
+	if !s.store.Space.GetUsage().IsLowOnSpace() {
+		scanBytes := min(s.scanBytes, (maxScanSlowdown-1)*byteCount)
+		s.scanBytes, byteCount = s.scanBytes-scanBytes, byteCount+scanBytes
+	}
 	s.ReadBudget.Refill(s.loop.GetTime(), ScrubBytesPerSecond)
 	s.ReadBudget.Take(float64(byteCount))
 	task.Sleep(s.ReadBudget.GetDelay(ScrubBytesPerSecond))
