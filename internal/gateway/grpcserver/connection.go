@@ -217,6 +217,9 @@ func (c *connection) flush() {
 		data = c.writeSome(data)
 		w.options.ThrottleTransfer(len(w.writeBuffer))
 	}
+	if cap(w.writeBuffer) > 4*maxWriteSize { // A large value has passed through it.
+		w.writeBuffer = bytes.Clone(w.writeBuffer)
+	}
 	switch {
 	case len(data) > 0:
 		c.backlog, c.backlogTime, w.tick.hasTransfer = bytes.Clone(data), w.now, true

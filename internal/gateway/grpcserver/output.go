@@ -182,32 +182,53 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 	return buffer, nil
 }
 
+// getDirectEncoder returns the method that continues the encoding of message in the write buffer, or nil. A message
+// with large values uses t.buffer instead, which would otherwise receive most of each value in another copy.
+func (t *transfer) getDirectEncoder(message Message) func(buffer []byte, minSize int) ([]byte, error) {
+	switch message := message.(type) {
+	case SplittableMessage:
+		return message.AppendNext
+	case ChunkedMessage:
+		if cap(t.buffer) <= maxWriteSize {
+			return message.AppendChunk
+		}
+	}
+	return nil
+}
+
 // appendFrame appends a frame with up to window bytes from t.buffer, and then directly from the
-// item's message if that is splittable.
+// item's message if that can. The bytes of a chunk that exceed the frame move to t.buffer.
 func (t *transfer) appendFrame(buffer []byte, item *outputItem, streamID uint32, window int) ([]byte, error) {
 	bufferedSize, directSize := min(window, len(t.buffer)-t.offset), 0
-	message, isSplittable := item.message.(SplittableMessage)
-	if isSplittable {
+	appendNext := t.getDirectEncoder(item.message)
+	if appendNext != nil {
 		directSize = min(window-bufferedSize, t.unencodedSize)
 	}
 	buffer = appendFrameHeader(buffer, bufferedSize+directSize, http2.FrameData, 0, streamID)
 	buffer = append(buffer, t.buffer[t.offset:t.offset+bufferedSize]...)
-	t.offset, t.unencodedSize = t.offset+bufferedSize, t.unencodedSize-directSize
-	if directSize == 0 {
+	if t.offset += bufferedSize; directSize == 0 {
 		return buffer, nil
 	}
-	extended, err := message.AppendNext(buffer, directSize)
-	if err == nil && len(extended)-len(buffer) != directSize {
-		err = newSizeError(item)
+	extended, err := appendNext(buffer, directSize)
+	if err != nil {
+		return buffer, err
 	}
-	return extended, err
+	frameEnd := len(buffer) + directSize
+	if t.unencodedSize -= len(extended) - len(buffer); len(extended) < frameEnd || t.unencodedSize < 0 {
+		return buffer, newSizeError(item)
+	}
+	if t.buffer, t.offset = append(t.buffer[:0], extended[frameEnd:]...), 0; t.unencodedSize == 0 && len(t.buffer) > 0 {
+		item.message = RawMessage(nil) // As in fillTransfer.
+	}
+	return extended[:frameEnd], nil
 }
 
 func newSizeError(item *outputItem) error {
 	return fmt.Errorf("the encoding of %T differs from its declared size of %d bytes", item.message, item.size)
 }
 
-// fillTransfer makes sure that s.transfer exists and, unless the message is splittable, has unsent bytes.
+// fillTransfer makes sure that s.transfer exists and, unless it has a direct encoder, has unsent bytes. It encodes the
+// first chunk of a ChunkedMessage, so that an error in a short message precedes its first byte.
 func (s *Stream) fillTransfer(item *outputItem) error {
 	t := s.transfer
 	_, isSplittable := item.message.(SplittableMessage)
@@ -224,7 +245,7 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 		t = getPooledTransfer(bufferSize)
 		*t = transfer{buffer: item.appendPrefix(t.buffer[:0]), unencodedSize: item.size, isPooled: true}
 		s.transfer = t
-	case t.offset == len(t.buffer):
+	case t.offset == len(t.buffer) && t.getDirectEncoder(item.message) == nil:
 		t.buffer, t.offset = t.buffer[:0], 0
 	default:
 		return nil

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,9 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
-
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 // splittablePattern is a patternMessage as a SplittableMessage.
@@ -93,4 +95,69 @@ func TestSharedMemoryIsChargedOnceUntilItsLastMessageEnds(t *testing.T) {
 	answerCall(9, second)
 	answerCall(11, first)
 	client.requireStatus(11, codes.Unavailable)
+}
+
+// valuePattern is a patternMessage whose chunks end only after a value. Those beyond the first chunk have valueSize bytes.
+type valuePattern struct {
+	patternMessage
+	valueSize int
+	// directSize counts the bytes that it has appended after the header of a frame.
+	directSize atomic.Int64
+}
+
+func (m *valuePattern) AppendChunk(buffer []byte, minSize int) ([]byte, error) {
+	if m.offset > 0 {
+		minSize += (m.valueSize - minSize%m.valueSize) % m.valueSize
+	}
+	if m.offset > 0 && len(buffer) >= frameHeaderSize {
+		m.directSize.Add(int64(min(minSize, m.size-m.offset)))
+	}
+	return m.patternMessage.AppendChunk(buffer, minSize)
+}
+
+func TestChunksAreEncodedIntoFramesUnlessTheirValuesAreLarge(t *testing.T) {
+	const size = 3 << 20
+	f := startFixture(t, Options{})
+	client := f.newClient(t)
+	for valueSize, expectedDirectSize := range map[int]int64{1: size - streamQuantum, 3001: size - streamQuantum, 50_000: size - streamQuantum, 1 << 20: 1 << 20} {
+		clientStream, stream := f.holdCall(f.ctx, t, client)
+		message := &valuePattern{patternMessage: patternMessage{size: size}, valueSize: valueSize}
+		stream.Finish(message, nil)
+		f.server.Flush()
+		var response []byte
+		require.NoError(t, clientStream.RecvMsg(&response))
+		assert.True(t, bytes.Equal(newPattern(size), response), "valueSize %d", valueSize)
+		assert.Equal(t, expectedDirectSize, message.directSize.Load(), "valueSize %d", valueSize)
+	}
+}
+
+// BenchmarkListResponse frames pages of 500 values of 3 KB, without a socket.
+func BenchmarkListResponse(b *testing.B) {
+	const keyCount, streamCount = 500, 64
+	page := make([]domain.KeyValue, keyCount)
+	for index := range page {
+		page[index] = domain.KeyValue{Key: "key", Value: payload.AddChecksum("key", make([]byte, 3000))}
+	}
+	var buffer []byte
+	for b.Loop() {
+		var streams [streamCount]Stream
+		var items [streamCount]outputItem
+		for index := range items {
+			message := &etcdwire.RangeResponse{KeyValues: page}
+			items[index] = outputItem{message: message, size: message.GetSize()}
+		}
+		for isFirst := true; isFirst || streams[0].transfer != nil; isFirst = false {
+			for index := range streams {
+				s, item := &streams[index], &items[index]
+				for buffer = buffer[:0]; len(buffer) < streamQuantum && s.fillTransfer(item) == nil; {
+					buffer, _ = s.transfer.appendFrame(buffer, item, 1, maxFrameSize)
+					if t := s.transfer; t.offset == len(t.buffer) && t.unencodedSize == 0 {
+						s.releaseTransfer()
+						break
+					}
+				}
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount*streamCount), "ns/key")
 }
