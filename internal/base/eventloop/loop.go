@@ -25,8 +25,8 @@ type Driver interface {
 	GetTime() time.Duration
 	// GetWallTime returns the machine's clock, which may be wrong or step in either direction. No protocol may depend on it.
 	GetWallTime() time.Time
-	// Send encodes envelope in the loop's active version before it returns, and never blocks. Messages
-	// may be lost, delayed, reordered or duplicated. The recipient may be the node itself.
+	// Send encodes envelope in the loop's active version before it returns, unless it is a wire.Page, and never blocks.
+	// Messages may be lost, delayed, reordered or duplicated. The recipient may be the node itself.
 	Send(to domain.NodeID, envelope wire.Envelope)
 	// GetUnsentBytes returns the size of the messages to a node that wait in this process, except bulk ones.
 	GetUnsentBytes(to domain.NodeID) int

@@ -11,5 +11,5 @@ import (
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
 		"Envelope": func() codec.Coder { return &wire.Envelope{Message: &wire.Refusal{}} },
-	})
+	}, "ScanReply.PageState", "ChangesReply.PageState")
 }

@@ -95,6 +95,7 @@ func (*ScanRequest) GetKind() Kind { return 10 }
 // ScanReply answers a ScanRequest.
 type ScanReply struct {
 	Header
+	PageState
 	KeyValues []domain.KeyValue
 	// HasMore reports whether Span has a live key after KeyValues. It is unset if Limit is zero.
 	HasMore bool
@@ -206,6 +207,7 @@ func (*ChangesRequest) GetKind() Kind { return 12 }
 // ChangesReply holds all events of the span in (After, Through], in revision order.
 type ChangesReply struct {
 	Header
+	PageState
 	Events  []domain.Event
 	Through domain.Revision
 	// HasMore reports whether a limit, rather than the requested or closed revision, determined Through.

@@ -5,6 +5,23 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
+// Page is a bulk reply with many values. A transport may encode and verify it off the event loop, so its
+// sender must modify neither it nor its values after sending it.
+type Page interface {
+	ShardReply
+	BulkMessage
+	GetPageState() *PageState
+}
+
+// PageState is embedded in every Page. It is not encoded.
+type PageState struct {
+	// IsVerified is set if the receiving node has found all values intact.
+	IsVerified bool
+}
+
+// GetPageState implements Page.
+func (s *PageState) GetPageState() *PageState { return s }
+
 // VerifyVersions reports whether verify accepts each version in reply. It continues after a failure.
 func VerifyVersions(reply Message, verify func(*domain.KeyValue) bool) bool {
 	var events []domain.Event

@@ -11,6 +11,9 @@ import (
 // RefuseAlteredReply sets StatusAlteredValue if a value has changed since node verified it, so that the
 // request is repeated. The verification of a response is too late for that: its first bytes may have been sent.
 func RefuseAlteredReply(loop *eventloop.Loop, node domain.NodeID, reply wire.ShardReply) {
+	if page, isPage := reply.(wire.Page); isPage && page.GetPageState().IsVerified {
+		return
+	}
 	if !failpoint.IsEnabled("altered-reply-is-accepted") && !wire.VerifyVersions(reply, loop.ValueVerifier.IsVersionIntact) {
 		loop.Logger.Error("a value was altered on its way from a replica; it will be read again", "peer", node)
 		reply.GetHeader().Status = wire.StatusAlteredValue

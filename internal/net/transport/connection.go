@@ -76,7 +76,7 @@ type connection struct {
 	postponed []byte
 	// isQueueing is set before the handshake ends and while writeBacklog runs.
 	isQueueing bool
-	queueSize  atomic.Int64 // bytes in backlog or being written from it
+	queueSize  atomic.Int64 // bytes in backlog, being written from it, or being encoded by sendPage
 
 	// silentCheckCount is zero unless messages were sent after the last received byte.
 	silentCheckCount atomic.Int32
@@ -125,6 +125,7 @@ func (c *connection) serveMessages() {
 			c.reportClosed(err)
 			return
 		}
+		d.verifyPages(events)
 		d.finishReading(d.mailbox.addEvents(size, events...), c.throttle)
 	}
 }

@@ -280,29 +280,3 @@ func BenchmarkCall(b *testing.B) {
 		}
 	}
 }
-
-// BenchmarkListPage measures the transfer of pages whose values are scattered over a large cache, both ends together.
-func BenchmarkListPage(b *testing.B) {
-	const keyCount, valueSize = 500, 1200
-	server := startNode(b, 2, "")
-	cache, random := bytes.Repeat([]byte{1}, 512<<20), rand.New(rand.NewPCG(1, 1))
-	page := &wire.ScanReply{KeyValues: make([]domain.KeyValue, keyCount)}
-	server.runOnLoop(func() {
-		eventloop.Handle(server.Loop, func(caller eventloop.Caller, _ *wire.ScanRequest) {
-			for index := range page.KeyValues {
-				value := cache[random.IntN(len(cache)-valueSize):][:valueSize]
-				page.KeyValues[index] = domain.KeyValue{Key: "/registry/pods/namespace-1234/workload-0123456789", Value: value, ModRevision: 1 << 30}
-			}
-			server.Loop.Reply(caller, page)
-		})
-	})
-	client := startNode(b, 1, server.address)
-	_, err := client.callPeer(2, &bulkMessage{}) // The server cannot dial the bulk link.
-	require.NoError(b, err)
-	startTime := measure.ReadCPUTime()
-	for b.Loop() {
-		_, err := client.callPeer(2, &wire.ScanRequest{})
-		require.NoError(b, err)
-	}
-	b.ReportMetric(float64(measure.ReadCPUTime()-startTime)/float64(b.N*keyCount), "cpu-ns/key")
-}

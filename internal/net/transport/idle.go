@@ -48,7 +48,7 @@ func (c *connection) closeIfNoticed() {
 func (c *connection) isFlushed() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isQueueing && len(c.postponed) == 0
+	return !c.isQueueing && len(c.postponed) == 0 && c.queueSize.Load() == 0
 }
 
 func (d *Driver) sendCloseNotice(c *connection) {
@@ -57,7 +57,7 @@ func (d *Driver) sendCloseNotice(c *connection) {
 	}
 	d.retireConnection(c)
 	d.getLink(c.id).retiredEnd = c.ctx.Done()
-	frame, _ := d.appendFrame(nil, &wire.Envelope{Message: &closeNotice{}}) // Its version is active.
+	frame, _ := appendFrame(nil, d.Loop.GetActiveVersion(), &wire.Envelope{Message: &closeNotice{}}) // Its version is active.
 	c.sendFrames(frame, false)
 }
 

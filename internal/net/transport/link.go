@@ -116,39 +116,55 @@ func (d *Driver) GetUnsentBytes(to domain.NodeID) int {
 	return d.getLink(linkID{peer: to}).getUnsentBytes()
 }
 
-func (d *Driver) appendFrame(frames []byte, envelope *wire.Envelope) ([]byte, error) {
+func appendFrame(frames []byte, version codec.Version, envelope *wire.Envelope) ([]byte, error) {
 	start := len(frames)
-	frames, err := codec.AppendInVersion(append(frames, make([]byte, frameHeaderSize)...), d.Loop.GetActiveVersion(), envelope)
+	frames, err := codec.AppendInVersion(append(frames, make([]byte, frameHeaderSize)...), version, envelope)
 	if err == nil {
 		binary.LittleEndian.PutUint32(frames[start:], uint32(len(frames)-start-frameHeaderSize))
 	}
 	return frames, err
 }
 
+// tryAppendFrame is appendFrame, but drops a message that peer could not read. It is safe on any goroutine.
+func (d *Driver) tryAppendFrame(frames []byte, version codec.Version, peer domain.NodeID, envelope *wire.Envelope) (extended []byte, isAppended bool) {
+	extended, err := appendFrame(frames, version, envelope)
+	if size := len(extended) - len(frames) - frameHeaderSize; err != nil {
+		d.logWarning("dropping a message that the peer may be unable to read", "peer", peer, "kind", envelope.Message.GetKind(), "error", err)
+	} else if size > maxFrameSize {
+		d.logWarning("dropping an oversized message", "peer", peer, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
+	} else {
+		return extended, true
+	}
+	d.Statistics.DroppedMessageCount.Add(1)
+	return frames, false
+}
+
+// admitMessage drops a message of size bytes if the queue of l is full.
+func (d *Driver) admitMessage(l *link, size int) (isAdmitted bool) {
+	queueSize := d.getQueueLimit(size)
+	if isAdmitted = l.getUnsentBytes() <= queueSize; !isAdmitted {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping messages because the send queue is full", "peer", l.id.peer, "limit_bytes", queueSize)
+	}
+	return isAdmitted
+}
+
 // Send implements eventloop.Driver.
 func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 	l := d.selectLink(to, envelope.Message)
 	start, isBulk := len(l.frames), l.id.isBulk
+	if page, isPage := envelope.Message.(wire.Page); isPage && isBulk && to != d.options.ID {
+		if size := wire.GetPageBytes(page); size >= minBackgroundPageSize {
+			d.sendPage(l, envelope, size)
+			return
+		}
+	}
 	if l.frames == nil && isBulk {
 		l.frames = getLargeBuffer()
 	}
 	l.envelope = envelope
-	frames, err := d.appendFrame(l.frames, &l.envelope)
-	l.envelope = wire.Envelope{}
-	if err != nil {
-		d.Statistics.DroppedMessageCount.Add(1)
-		d.logWarning("dropping a message that the peer may be unable to read", "peer", to, "kind", envelope.Message.GetKind(), "error", err)
-		return
-	}
-	size := len(frames) - start - frameHeaderSize
-	if size > maxFrameSize {
-		d.Statistics.DroppedMessageCount.Add(1)
-		d.logWarning("dropping an oversized message", "peer", to, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
-		return
-	}
-	if queueSize := d.getQueueLimit(size); l.getUnsentBytes() > queueSize {
-		d.Statistics.DroppedMessageCount.Add(1)
-		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", queueSize)
+	frames, isAppended := d.tryAppendFrame(l.frames, d.Loop.GetActiveVersion(), to, &l.envelope)
+	if l.envelope = (wire.Envelope{}); !isAppended || !d.admitMessage(l, len(frames)-start-frameHeaderSize) {
 		return
 	}
 	dueTick := d.Loop.GetTickCount()
