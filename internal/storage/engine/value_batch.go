@@ -7,7 +7,9 @@ import (
 	"errors"
 	"iter"
 	"reflect"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -74,7 +76,7 @@ func (b *ValueBatch) VisitValues(visit func(itemIndex int, value []byte) error) 
 	slices.SortFunc(deferred, func(a, b deferredValue) int {
 		return cmp.Or(cmp.Compare(a.fetcher.BlobFileID, b.fetcher.BlobFileID), a.itemIndex-b.itemIndex)
 	})
-	var uncached uncachedFetcher
+	uncached := uncachedFetchers.Get().(*uncachedFetcher)
 	defer func() { err = errors.Join(err, uncached.close()) }()
 	for index := 0; index < len(deferred) && err == nil; index++ {
 		var value []byte
@@ -146,7 +148,7 @@ func (i *Iterator) visitRecords(maxBytes int, visit func(key, value []byte) erro
 }
 
 // uncachedFetcher reads the blocks of values into reused buffers, as a compaction does. Adding them to the block cache
-// would nearly double their cost, and evict the blocks that point reads need. The zero value is ready for use.
+// would nearly double their cost, and evict the blocks that hold keys.
 type uncachedFetcher struct {
 	// files is nil until the first value of a blob file. It has the fields of an iterator's fetcher, for which Pebble 2.1
 	// has neither an accessor nor an option.
@@ -155,12 +157,24 @@ type uncachedFetcher struct {
 	environment block.ReadEnv
 
 	fetcher  blob.ValueFetcher
-	buffers  block.BufferPool
+	buffers  *block.BufferPool
 	lastFile uint64
+	// byteCount is the size of the values fetched since buffers was empty.
+	byteCount int
 }
+
+// uncachedFetchers keep their buffers, because an allocation in Pebble's fragmented C heap costs as much as the read of a block.
+var uncachedFetchers = sync.Pool{New: func() any {
+	const bufferCount = 10
+	f := &uncachedFetcher{buffers: &block.BufferPool{}}
+	f.buffers.Init(bufferCount)
+	runtime.AddCleanup(f, (*block.BufferPool).Release, f.buffers)
+	return f
+}}
 
 func (f *uncachedFetcher) fetchValue(deferred *deferredValue) (value []byte, err error) {
 	lazy, source := &deferred.fetcher, deferred.fetcher.Fetcher
+	f.byteCount += int(lazy.Attribute.ValueLen)
 	if cached, isBlob := source.(*blob.ValueFetcher); isBlob {
 		if source = &f.fetcher; f.files == nil {
 			f.initialize(cached)
@@ -177,12 +191,10 @@ func (f *uncachedFetcher) fetchValue(deferred *deferredValue) (value []byte, err
 }
 
 func (f *uncachedFetcher) initialize(cached *blob.ValueFetcher) {
-	const bufferCount = 10
 	f.files, f.readers = getField(cached, "fileMapping").(blob.FileMapping), getField(cached, "readerProvider").(blob.ReaderProvider)
 	f.environment = getField(cached, "env").(block.ReadEnv)
 	buffered := f.environment
-	buffered.BufferPool = &f.buffers
-	f.buffers.Init(bufferCount)
+	buffered.BufferPool = f.buffers
 	f.fetcher.Init(f.files, f.readers, buffered)
 }
 
@@ -202,9 +214,17 @@ func (f *uncachedFetcher) cacheIndex(lazy *pebble.LazyFetcher) error {
 	return err
 }
 
+// close returns f to uncachedFetchers. It releases the buffers after every releaseBytes, so that large ones do not last.
 func (f *uncachedFetcher) close() error {
-	defer f.buffers.Release()
-	return f.fetcher.Close()
+	const releaseBytes = 512 << 10
+	err := f.fetcher.Close()
+	if f.byteCount >= releaseBytes {
+		f.buffers.Release()
+		f.byteCount = 0
+	}
+	*f = uncachedFetcher{buffers: f.buffers, byteCount: f.byteCount}
+	uncachedFetchers.Put(f)
+	return err
 }
 
 func getField(fetcher *blob.ValueFetcher, name string) any {

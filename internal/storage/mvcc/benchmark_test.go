@@ -320,6 +320,22 @@ func BenchmarkListPages(b *testing.B) {
 	b.ReportMetric(float64(measure.ReadCPUTime()-start)/float64(b.N*len(s.keys)), "cpu-ns/key")
 }
 
+// BenchmarkMissedGet reads uniformly distributed keys that the value cache lacks.
+func BenchmarkMissedGet(b *testing.B) {
+	s := openBenchmarkStore(b)
+	s.writeKeys(len(s.keys), func(index int) string { return s.keys[index] }, s.value, false)
+	s.waitUntilIdle()
+	start := measure.ReadCPUTime()
+	for b.Loop() {
+		key := s.drawKey(0)
+		s.EvictKey(key)
+		if version, err := s.Get(key, s.revision); err != nil || len(version.Value) != len(s.value) {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(measure.ReadCPUTime()-start)/float64(b.N), "cpu-ns/key")
+}
+
 // BenchmarkClearDeadlines clears keys whose deadlines spread over an hour, as those of events do,
 // with and without deadlines outside the span. Run it with -benchtime 1x.
 func BenchmarkClearDeadlines(b *testing.B) {

@@ -61,14 +61,19 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 	if err := versions.Error(); err != nil {
 		return result, err
 	}
-	var version domain.StoredVersion
-	if isFound {
-		if version, err = versions.readVersion(key); err != nil {
-			return result, err
+	var version domain.KeyValue
+	setValue := func(_ int, value []byte, _ domain.RequestID) {
+		if version.Value = value; !isLatest || !s.cache.NewKey(key).FillVersion(&version, epoch) {
+			version.Value = bytes.Clone(value)
 		}
 	}
-	if !isLatest || !s.cache.NewKey(key).FillVersion(&version.KeyValue, epoch) {
-		version.Value = bytes.Clone(version.Value)
+	if !isFound {
+		setValue(0, nil, domain.RequestID{})
+	} else if version, err = versions.readMetadata(key); err == nil {
+		err = versions.visitValue(setValue)
+	}
+	if err != nil {
+		return result, err
 	}
 	return version.HideTombstone(), nil
 }

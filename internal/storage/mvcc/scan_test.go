@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -153,4 +154,20 @@ func BenchmarkSplitOfManyVersions(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestMissedReadsAddNoValuesToTheBlockCache(t *testing.T) {
+	const keyCount, valueSize = 100, 8 << 10
+	s := newTestStore(t, 0, nil)
+	defer s.closeDatabase()
+	for index := range keyCount {
+		s.writeValue(fmt.Sprint("/registry/pods/default/", index), domain.Revision(1+index), bytes.Repeat([]byte{byte(index)}, valueSize))
+	}
+	s.reopenDatabase()
+	for index := range keyCount {
+		version, err := s.Get(fmt.Sprint("/registry/pods/default/", index), keyCount)
+		require.NoError(t, err)
+		require.Equal(t, bytes.Repeat([]byte{byte(index)}, valueSize), version.Value)
+	}
+	require.Less(t, s.db.GetPebble().Metrics().BlockCache.Size, int64(keyCount*valueSize/10))
 }

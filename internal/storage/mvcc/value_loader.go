@@ -37,3 +37,17 @@ func (l *valueLoader) visitValues(visit func(itemIndex int, value []byte, reques
 		return err
 	})
 }
+
+// visitValue is visitValues for the current version alone. Unlike readVersion, it adds no value to the block cache.
+func (i *versionIterator) visitValue(visit func(itemIndex int, value []byte, request domain.RequestID)) error {
+	var loader valueLoader
+	stored, isDeferred := loader.batch.AddValue(i.Iterator, 0)
+	if isDeferred {
+		return loader.visitValues(visit)
+	}
+	value, request, err := decodeValue(stored)
+	if err == nil {
+		visit(0, value, request)
+	}
+	return err
+}

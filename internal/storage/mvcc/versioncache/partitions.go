@@ -160,5 +160,5 @@ func (k Key) locateEntry() (entry []byte) {
 		})
 		t.mutex.Unlock()
 	}
-	return entry[:min(len(entry), 2*entryAlignment)]
+	return entry[:min(len(entry), entryHeaderSize+len(k.key))]
 }
