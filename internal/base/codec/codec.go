@@ -121,7 +121,15 @@ type integer interface {
 // CodeInt codes an integer as a varint. Negative values take 10 bytes.
 func CodeInt[T integer](c *Codec, value *T) {
 	if !c.isDecoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		number := uint64(*value)
+		for ; number >= 0x80; number >>= 7 {
+			c.buffer = append(c.buffer, byte(number)|0x80)
+		}
+		c.buffer = append(c.buffer, byte(number))
+		return
+	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
+		*value, c.buffer = T(c.buffer[0]), c.buffer[1:]
 		return
 	}
 	decoded, size := binary.Uvarint(c.buffer)

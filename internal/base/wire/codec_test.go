@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +50,27 @@ func FuzzDecodeEnvelope(f *testing.F) {
 			require.Equal(t, first, second)
 		}
 	})
+}
+
+// BenchmarkCodePage uses small values, so that the fields dominate.
+func BenchmarkCodePage(b *testing.B) {
+	page, random := &ScanReply{KeyValues: make([]domain.KeyValue, 4000)}, rand.New(rand.NewPCG(1, 1))
+	for index := range page.KeyValues {
+		page.KeyValues[index] = domain.KeyValue{
+			Key: "/registry/pods/namespace-1234/workload-0123456789", Value: make([]byte, 130), Version: 1 + random.Int64N(200),
+			CreateRevision: domain.Revision(random.Int64N(1 << 24)), ModRevision: domain.Revision(random.Int64N(1 << 24)),
+		}
+	}
+	data := codec.Append(nil, page)
+	for name, run := range map[string]func(){
+		"encode": func() { data, _ = codec.AppendInVersion(data[:0], codec.MaxVersion, page) },
+		"decode": func() { require.NoError(b, codec.Decode(data, &ScanReply{})) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(page.KeyValues)), "ns/key")
+		})
+	}
 }
