@@ -22,7 +22,7 @@ passes starts one, and the others move to it within milliseconds. Four rules kee
 | A watch without a hint, of a span that is written faster than the minimum pace | It leaves its own replay only if reads compete, because the pace lets it make up no delay. |
 
 **Long replays of a shard run in the order of their arrival** (`replay_order.go`), once their reads are slow or fill the scheduler.
-The first 2 MiB of a replay never wait. A replay that has not reduced its lag in 10 s moves to the end of the queue.
+The first 2 MiB of a replay never wait, and [none waits](bugs/N760-recent-watch-waits-for-old-replay.md) for one with eight times its lag. A replay that has not reduced its lag in 10 s moves to the end of the queue.
 
 A replay now gives up its feeds once their events take half as much memory as remains free, instead of as much. Their events left no room for its log, so each
 watcher that was blocked for a millisecond fell below it and started another pass.

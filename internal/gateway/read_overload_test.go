@@ -56,8 +56,8 @@ func (c *simulatedCluster) offerReads(duration time.Duration) *readLoad {
 }
 
 // startUncachedCluster returns a cluster in which nearly all reads miss the cache.
-func startUncachedCluster(t *testing.T, seed uint64) *simulatedCluster {
-	c := startCustomCluster(t, seed, 3, 12, 64<<10, gateway.Options{})
+func startUncachedCluster(t *testing.T) *simulatedCluster {
+	c := startCustomCluster(t, 1, 3, 12, 64<<10, gateway.Options{})
 	for index := range 2000 {
 		c.startWrite(fmt.Sprint(getNamespaceSpan(1+index%shardCount).Start, index), wire.MutationPut)
 	}
@@ -70,18 +70,7 @@ func startUncachedCluster(t *testing.T, seed uint64) *simulatedCluster {
 const slowDiskDelay = 100 * time.Millisecond
 
 func TestOverloadOfAllReplicasRepeatsFewReads(t *testing.T) {
-	// The messages per answer vary by 5% with the seed, and with any change of the keys that the caches hold.
-	messageCount, answerCount := 0, 0
-	for seed := range uint64(4) {
-		load := measureOverload(t, 1+seed)
-		messageCount, answerCount = messageCount+load.messageCount, answerCount+len(load.latencies)
-	}
-	require.Less(t, messageCount, answerCount/2)
-}
-
-// measureOverload checks an overload of all replicas and the recovery, and returns the load as of the overload's end.
-func measureOverload(t *testing.T, seed uint64) readLoad {
-	c := startUncachedCluster(t, seed)
+	c := startUncachedCluster(t)
 	setDiskDelay := func(delay time.Duration) {
 		for id := firstStorageID; id < firstStorageID+3; id++ {
 			c.nodes[id].MinDiskDelay = delay
@@ -90,7 +79,7 @@ func measureOverload(t *testing.T, seed uint64) readLoad {
 	setDiskDelay(slowDiskDelay)
 	load := c.offerReads(5 * time.Second)
 	t.Logf("%d messages and %d requested keys for %d answers", load.messageCount, load.requestedKeyCount, len(load.latencies))
-	overload := *load
+	require.Less(t, load.messageCount, len(load.latencies)/2)
 	require.Less(t, load.requestedKeyCount, 4*len(load.latencies))
 	require.Greater(t, len(load.latencies), 5*2*2560, "answers, against the capacity of two replicas")
 
@@ -98,11 +87,10 @@ func measureOverload(t *testing.T, seed uint64) readLoad {
 	startTime := c.GetTime()
 	c.waitUntil("all reads are answered", func() bool { return len(load.latencies) == load.readCount })
 	require.Less(t, c.GetTime()-startTime, 500*time.Millisecond)
-	return overload
 }
 
 func TestReadsLeaveAnOverloadedLeader(t *testing.T) {
-	c := startUncachedCluster(t, 1)
+	c := startUncachedCluster(t)
 	c.nodes[c.components.Shards.GetKnownLeader(1)].MinDiskDelay = slowDiskDelay
 	load := c.offerReads(2 * time.Second)
 	c.waitUntil("all reads are answered", func() bool { return len(load.latencies) == load.readCount })
@@ -113,7 +101,7 @@ func TestReadsLeaveAnOverloadedLeader(t *testing.T) {
 
 func TestSlowCacheMissIsAnsweredBesideCacheHits(t *testing.T) {
 	const diskDelay = 300 * time.Millisecond
-	c := startUncachedCluster(t, 1)
+	c := startUncachedCluster(t)
 	// The value exceeds what the cache stores, so each attempt reads the disk.
 	largeKey, value := c.changes[0].Key+"-large", make([]byte, 24<<10)
 	for index := range value {

@@ -1,7 +1,8 @@
 package watch
 
 // A replay that is slower than the writes of its span never ends, whereas one that has ended needs no further reads. So the long
-// replays of a shard whose reads compete run one at a time, in the order of their arrival. Short ones never wait.
+// replays of a shard whose reads compete run one at a time, in the order of their arrival. Short ones never wait, and none
+// waits for a replay with maxLagRatio times its own lag.
 
 import (
 	"cmp"
@@ -70,21 +71,23 @@ func (h *Hub) orderReplays() {
 		}
 	}
 	slices.SortStableFunc(queue, compareQueueTimes)
-	now, isReserved := h.loop.GetTime(), map[domain.ShardID]bool{}
+	// reservations has the highest Log.Through of the replays that have reserved each shard.
+	now, reservations := h.loop.GetTime(), map[domain.ShardID]domain.Revision{}
 	for _, t := range queue {
 		if t.replay.isPostponed || t.Log.Through > t.replay.progress.revision {
 			t.replay.progress = revisionSample{now, t.Log.Through}
 		}
 		isPostponed, isExempt := false, t.lastCurrentTime > 0 && h.measureAge(t.Log.Through) < maxExemptLag
 		for _, s := range t.sources {
-			if !isExempt && len(s.ListGaps()) > 0 && isReserved[s.route.Shard] {
+			through, isReserved := reservations[s.route.Shard]
+			if isReserved && !isExempt && len(s.ListGaps()) > 0 && h.isWithinLagRatio(through, t.Log.Through) {
 				isPostponed = true
 				s.recordContention()
 			}
 		}
 		t.setPostponed(isPostponed)
 		t.updateTimeSlice(now)
-		t.replay.hasReservation = !isPostponed && t.reserveShards(isReserved, now)
+		t.replay.hasReservation = !isPostponed && t.reserveShards(reservations, now)
 	}
 }
 
@@ -95,15 +98,15 @@ func (t *topic) setPostponed(isPostponed bool) {
 	t.replay.isPostponed = isPostponed
 }
 
-// reserveShards reports whether it has added a shard to isReserved. A topic that waits for its clients reserves none.
-func (t *topic) reserveShards(isReserved map[domain.ShardID]bool, now time.Duration) (hasReservation bool) {
+// reserveShards reports whether it has added a shard to reservations. A topic that waits for its clients reserves none.
+func (t *topic) reserveShards(reservations map[domain.ShardID]domain.Revision, now time.Duration) (hasReservation bool) {
 	if now-t.replay.lastLiveTime >= maintenanceInterval && !t.hasLiveWatcher() {
 		return false
 	}
 	isAdvancing := now-t.replay.progress.time < reservationStallTimeout
 	for _, s := range t.sources {
 		if s.awaitsSlowRead() || (isAdvancing && s.hasContention() && len(s.ListGaps()) > 0) {
-			isReserved[s.route.Shard], hasReservation = true, true
+			reservations[s.route.Shard], hasReservation = max(reservations[s.route.Shard], t.Log.Through), true
 		}
 	}
 	return hasReservation

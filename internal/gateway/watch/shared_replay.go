@@ -29,9 +29,14 @@ func (t *topic) isPass() bool {
 
 // shouldAwait reports whether a watcher at position should wait until the log has reached it.
 func (t *topic) shouldAwait(position domain.Revision) bool {
-	through, knownRevision := t.Log.Through, t.hub.revisions.GetKnownRevision()
-	return through <= position && position < t.replay.joinLimit && through+1 >= t.hub.state.CompactRevision &&
-		(knownRevision-through)/maxLagRatio < knownRevision-position
+	through := t.Log.Through
+	return through <= position && position < t.replay.joinLimit && through+1 >= t.hub.state.CompactRevision && t.hub.isWithinLagRatio(through, position)
+}
+
+// isWithinLagRatio reports whether a replay at through has less than maxLagRatio times the lag of position.
+func (h *Hub) isWithinLagRatio(through, position domain.Revision) bool {
+	knownRevision := h.revisions.GetKnownRevision()
+	return (knownRevision-through)/maxLagRatio < knownRevision-position
 }
 
 // openReplay is openTopic for a watcher that may wait for a pass. It reports whether the watcher has to.
