@@ -74,7 +74,7 @@ In the second run of e1e8d40b, the longest list took 69 s, and the reads from Pe
 `TestOverloadOfAllReplicasRepeatsFewReads` allowed 0.5 messages per answer on one seed, and measured 0.507 after this change.
 The history changes no retry. It takes 4 KB of the leaders' 64 KB caches, so other reads miss.
 Seeds 1 to 8 gave 0.39 to 0.49 without the history (mean 0.44), and 0.45 to 0.51 with it (mean 0.47).
-The test now applies the same limit to the sum over seeds 1 to 4, and its other limits to each of them.
+For a while, the test applied the same limit to the sum over seeds 1 to 4. A review found that looser, so it is restored, and [N761](bugs/N761-overload-passes-reads-to-a-busy-leader.md) halves the messages.
 
 ## What remains
 

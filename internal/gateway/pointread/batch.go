@@ -11,7 +11,7 @@ import (
 )
 
 // After its hedge, a batch waits for fallbackFactor hedge delays, and at least for minFallbackDelay,
-// before it hands its remaining reads to the leaders.
+// before it hands its remaining reads to the leaders. See scheduleFallback for busy shards.
 const (
 	fallbackFactor   = 4
 	minFallbackDelay = 100 * time.Millisecond
@@ -106,9 +106,22 @@ func (b *batch) requestReplicaReads() {
 	b.sendRequests()
 	b.timer = b.reader.loop.RunAfter(hedgeDelay, func() {
 		b.hedgeReads()
-		b.timer = b.reader.loop.RunAfter(max(fallbackFactor*hedgeDelay, minFallbackDelay), func() {
-			b.visitOpenReads(func(_ int, open *read) { b.passToLeader(open) })
+		b.scheduleFallback(max(fallbackFactor*hedgeDelay, minFallbackDelay), true)
+	})
+}
+
+// scheduleFallback passes the open reads to the leaders after delay. If canExtend is set, the reads of a shard that has been
+// busy since the batch started get a second delay: a replica is probably reading them, and the leader would refuse many retries.
+func (b *batch) scheduleFallback(delay time.Duration, canExtend bool) {
+	b.timer = b.reader.loop.RunAfter(delay, func() {
+		b.visitOpenReads(func(_ int, open *read) {
+			if !canExtend || open.window.lastBusyTime <= b.startTime {
+				b.passToLeader(open)
+			}
 		})
+		if b.openCount > 0 {
+			b.scheduleFallback(delay, false)
+		}
 	})
 }
 

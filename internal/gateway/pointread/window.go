@@ -21,6 +21,8 @@ type readWindow struct {
 	shard     domain.ShardID
 	size      int
 	openCount int
+	// lastBusyTime is that of the last call of returnRead.
+	lastBusyTime time.Duration
 	// waiting has a group for each type. Unless it is empty, the window is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[string, waitingRead]
 	triggerAdmission func()
@@ -59,7 +61,7 @@ func (w *readWindow) pushRead(key string, startTime time.Duration, done func(*wi
 
 // returnRead replaces releaseRead for a read that a later batch must repeat.
 func (w *readWindow) returnRead(key string, startTime time.Duration, done func(*wire.ReadReply)) {
-	w.size, w.openCount = max(w.size-1, minBusyWindowSize), w.openCount-1
+	w.size, w.openCount, w.lastBusyTime = max(w.size-1, minBusyWindowSize), w.openCount-1, w.reader.loop.GetTime()
 	w.pushRead(key, startTime, done)
 	w.triggerAdmission()
 }
