@@ -300,7 +300,8 @@ func (c *clients) listPages(p *process, request gateway.ListRequest) {
 // sendList is like sendWrite. It joins the chunks of a stream into one page.
 func (c *clients) sendList(p *process, request gateway.ListRequest, done func(oracle.Page, error)) {
 	c.callGateway(p, func(finish func(error) bool) {
-		floor := c.history.GetFloor()
+		floor, thresholds := c.history.GetFloor(), p.Loop.Tuning.Lists
+		earliestDeadline := p.Loop.GetTime() + min(thresholds.MaxTurnWaitTime, thresholds.MaxFilteredPageTime)
 		page := oracle.Page{
 			Span: request.Span, Revision: request.Revision, IsPinned: request.Revision > 0,
 			Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, MayOmit: newOmissionTest(request.Hint),
@@ -320,6 +321,7 @@ func (c *clients) sendList(p *process, request gateway.ListRequest, done func(or
 				if c.history.AddRevision(floor, chunk.HeaderRevision); page.Revision == 0 {
 					page.Revision = chunk.HeaderRevision
 				}
+				page.MayEndEarly = request.Hint != nil && !request.IsStream && p.Loop.GetTime() >= earliestDeadline
 				c.logger.Debug("page", "node", p.Loop.ID, "span", page.Span, "revision", page.Revision, "count", page.Count)
 				c.history.AddPage(page)
 				c.addToTrace(uint64(page.Revision), uint64(page.Count))

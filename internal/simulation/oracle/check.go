@@ -130,8 +130,8 @@ func (l *changeLog) checkPage(page Page) {
 	expectedSize := page.Count
 	if page.IsCountOnly {
 		expectedSize = 0
-	} else if page.Limit > 0 && page.MayOmit != nil && page.HasMore && size > 0 {
-		expectedSize = min(page.Limit, size) // A filtered page may end early.
+	} else if page.Limit > 0 && page.MayEndEarly && page.HasMore && size > 0 {
+		expectedSize = min(page.Limit, size)
 	} else if page.Limit > 0 {
 		expectedSize = min(page.Limit, page.Count)
 	}

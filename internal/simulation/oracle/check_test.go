@@ -44,6 +44,15 @@ func (f *fixture) deliverDelete() {
 	f.AddEvent(f.watch, domain.Event{Current: domain.KeyValue{Key: "a", ModRevision: 20}, Previous: f.created})
 }
 
+// addShortPage records a filtered page with one of two keys, and a limit of two.
+func (f *fixture) addShortPage(mayEndEarly bool) {
+	f.putWithoutTTL(20)
+	f.AddPage(Page{
+		Revision: 20, KeyValues: []domain.KeyValue{f.created}, Count: 2, HasMore: true, Limit: 2,
+		MayOmit: func([]byte) bool { return false }, MayEndEarly: mayEndEarly,
+	})
+}
+
 // putWithoutTTL records an acknowledged and delivered creation of key "b".
 func (f *fixture) putWithoutTTL(revision domain.Revision) domain.KeyValue {
 	version := domain.KeyValue{Key: "b", Value: []byte("third"), CreateRevision: revision, ModRevision: revision, Version: 1}
@@ -138,6 +147,8 @@ func TestCheck(t *testing.T) {
 		{"lost write", checker.RuleWrongRead, func(f *fixture) { f.AddRead("a", 10, &wire.ReadReply{Revision: 20}) }},
 		{"list without a key", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 10}) }},
 		{"list from the future", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 9, KeyValues: []domain.KeyValue{f.created}, Count: 1}) }},
+		{"short page before its deadline", checker.RuleWrongList, func(f *fixture) { f.addShortPage(false) }},
+		{"short page after its deadline", "", func(f *fixture) { f.addShortPage(true) }},
 		{"wrong count", checker.RuleWrongCount, func(f *fixture) { f.AddPage(Page{Revision: 10, Count: 2, IsCountOnly: true}) }},
 		{"repeated event", checker.RuleWatchOrder, func(f *fixture) { f.AddEvent(f.watch, domain.Event{Current: f.created}) }},
 		{"skipped event", checker.RuleWatchEvents, func(f *fixture) { f.AddProgress(f.AddWatch(keyspace.Span{}, 0), 10) }},

@@ -119,6 +119,8 @@ type Page struct {
 	IsPinned bool
 	// MayOmit, if set, reports whether the list's hint rejects a stored value. Count may then cover only KeyValues and HasMore.
 	MayOmit func(stored []byte) bool
+	// MayEndEarly permits HasMore with fewer keys than Limit, but at least one.
+	MayEndEarly bool
 }
 
 // AddPage records the result of a list.
