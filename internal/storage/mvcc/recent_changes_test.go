@@ -186,8 +186,32 @@ func TestRecentChangesNeedNoRecord(t *testing.T) {
 	require.Equal(t, expected, s.readChanges(span, 100, 600))
 }
 
-func TestHistoryGrowsOnlyForItsReaders(t *testing.T) {
-	s := newTestStore(t, 0, versioncache.NewCache(4<<20, 0))
+// fillCache adds latest versions of another store, until they exceed the capacity of cache.
+func fillCache(cache *versioncache.Cache) {
+	partitions := cache.AddPartitions()
+	for index := range cache.GetStatistics().Capacity / 500 {
+		version := domain.KeyValue{Key: fmt.Sprint(index), Value: make([]byte, 500), ModRevision: 1, CreateRevision: 1, Version: 1}
+		partitions.NewKey(version.Key).SetVersion(&version, versioncache.WriteLatest)
+	}
+}
+
+func TestHistoryUsesFreeCapacityAndYieldsItToLatestVersions(t *testing.T) {
+	cache := versioncache.NewCache(4<<20, 0)
+	s := newTestStore(t, 0, cache)
+	defer s.closeDatabase()
+	s.overwriteKeys(0, 5000)
+	require.Greater(t, 5000-s.getHistoryStart(), domain.Revision(2500))
+	require.LessOrEqual(t, cache.GetStatistics().Size, int64(4<<20))
+	require.Less(t, cache.GetStatistics().CurrentSize, int64(1<<19))
+	fillCache(cache)
+	require.Less(t, 5000-s.getHistoryStart(), domain.Revision(300))
+	require.Greater(t, cache.GetStatistics().CurrentSize, int64(7<<19))
+}
+
+func TestHistoryOfAFullCacheGrowsOnlyForItsReaders(t *testing.T) {
+	cache := versioncache.NewCache(4<<20, 0)
+	fillCache(cache)
+	s := newTestStore(t, 0, cache)
 	defer s.closeDatabase()
 	const idleCount, maxCount = 220, 880
 	s.overwriteKeys(0, 1000)
@@ -199,6 +223,7 @@ func TestHistoryGrowsOnlyForItsReaders(t *testing.T) {
 	}
 	require.InEpsilon(t, maxCount, int64(2500-s.getHistoryStart()), 0.15)
 	s.overwriteKeys(2500, 2500+2*idleCount)
+	fillCache(cache)
 	require.InEpsilon(t, idleCount, int64(2500+2*idleCount-s.getHistoryStart()), 0.15)
 }
 

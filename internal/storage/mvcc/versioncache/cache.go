@@ -30,7 +30,7 @@ type Cache struct {
 	slabSize int
 	// seed affects only which lookups miss, never a result.
 	seed uint64
-	// size is the memory of all tables, and currentSize the part of it that no cleaning can free.
+	// size is the memory of all tables and histories, and currentSize the part of the tables that no cleaning can free.
 	size, currentSize atomic.Int64
 	// lastSequence numbers the slabs of all tables by age.
 	lastSequence atomic.Uint64
@@ -45,13 +45,13 @@ type Cache struct {
 	// historyMutex guards histories, which has the enabled ones, and is acquired before History.mutex.
 	historyMutex sync.Mutex
 	histories    []*History
-	// historySize is the part of currentSize that they take, and historyClock the sum of all its increases.
+	// historySize is the part of size that they take, and historyClock the sum of all its increases.
 	historySize, historyClock atomic.Int64
 }
 
 // Statistics are the gauges of a Cache, in bytes.
 type Statistics struct {
-	// CurrentSize is Size without the superseded versions.
+	// CurrentSize is Size without the superseded versions, and without the history that would yield to latest versions.
 	Capacity, Size, CurrentSize int64
 }
 
@@ -63,7 +63,11 @@ func NewCache(capacity int64, seed uint64) *Cache {
 
 // GetStatistics returns the current gauges.
 func (c *Cache) GetStatistics() Statistics {
-	return Statistics{c.capacity, c.size.Load(), c.currentSize.Load()}
+	return Statistics{c.capacity, c.size.Load(), c.getCurrentSize()}
+}
+
+func (c *Cache) getCurrentSize() int64 {
+	return c.currentSize.Load() + min(c.historySize.Load(), c.capacity/idleHistoryDivisor)
 }
 
 func (c *Cache) hashKey(key string) uint64 {
@@ -126,14 +130,15 @@ func (c *Cache) canHoldEntry(size int) bool { return int64(size) <= c.capacity/1
 
 // hasCapacity reports whether values that nobody has asked for may be added.
 func (c *Cache) hasCapacity() bool {
-	return float64(c.currentSize.Load()) < loadShare*float64(c.capacity)
+	return float64(c.getCurrentSize()) < loadShare*float64(c.capacity)
 }
 
-// reclaimMemory removes slabs until the cache is within its capacity. The caller must hold no table's mutex.
+// reclaimMemory removes slabs until the cache is within its capacity. The caller must hold no mutex of a table or a history.
 func (c *Cache) reclaimMemory() {
 	if c.size.Load() <= c.capacity {
 		return
 	}
+	c.limitHistories()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for count := 0; c.size.Load() > c.capacity; count++ {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The histories of all stores share 1/idleHistoryDivisor of the capacity, and up to 1/maxHistoryDivisor while
-	// readers need older changes. They displace latest versions. journal/change-history.md has the costs of both.
+	// The histories of all stores share the capacity that the tables leave free. They displace latest versions only for
+	// 1/idleHistoryDivisor of it, and up to 1/maxHistoryDivisor while readers need older changes. journal/change-history.md has the costs.
 	idleHistoryDivisor, maxHistoryDivisor = 16, 4
 	// A history omits a value above 1/maxHistoryValueDivisor of the capacity.
 	maxHistoryValueDivisor = 64
@@ -107,7 +107,6 @@ func (h *History) dropSlabs(count int) {
 func (c *Cache) addHistorySize(growth int64) {
 	c.historySize.Add(growth)
 	c.size.Add(growth)
-	c.currentSize.Add(growth)
 }
 
 // AddChange records a committed change above all earlier ones. The history serves no reads from below floor, which must be at or
@@ -167,11 +166,12 @@ func (h *History) getOpenSlab(size int, revision domain.Revision) (slab *history
 	return &h.slabs[len(h.slabs)-1], 0
 }
 
-// limitHistories drops the first slab of the history in which that has been unused for longest. The caller must hold no history's mutex.
+// limitHistories drops the first slab of the history in which that has been unused for longest, while the cache is nearly full.
+// The caller must hold no history's mutex.
 func (c *Cache) limitHistories() {
 	c.historyMutex.Lock()
 	defer c.historyMutex.Unlock()
-	for idleSize := c.capacity / idleHistoryDivisor; c.historySize.Load() > idleSize; {
+	for idleSize := c.capacity / idleHistoryDivisor; c.historySize.Load() > idleSize && c.size.Load() > c.capacity-idleSize; {
 		var oldest *History
 		var lastUse int64
 		for _, h := range c.histories {
