@@ -6,11 +6,13 @@ import (
 	"unique"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 const (
@@ -18,16 +20,17 @@ const (
 	// other attribute is unknown, which bounds the time and the memory that hints can cost an event.
 	maxCachedAttributeCount, maxAttributeBytes = 16, 256
 	// A watcher examines events for about maxStepCost before it lets the loop run. An event costs 1 for each
-	// lookup, and 1 for each parsedBytesPerCost of its size if it has to be parsed.
-	maxStepCost, parsedBytesPerCost = 1 << 14, 64
+	// lookup, and 1 for each parsedBytesPerCost that are parsed or hashedBytesPerCost that are hashed.
+	maxStepCost, parsedBytesPerCost, hashedBytesPerCost = 1 << 14, 64, 1024
 )
 
-// attributeReader extracts attributes from events, each once for all topics and watchers.
+// attributeReader extracts attributes from events, each once for all topics and watchers. It is not safe for concurrent use.
 type attributeReader struct {
-	// views are the current and the previous version of event.
-	event   *etcdwire.Event
-	viewers [2]payload.Viewer
-	views   [2]kubeobject.View
+	cache *attributeCache
+	// views are those of the last current and the last previous version that were parsed, which are in versions.
+	versions [2]*domain.KeyValue
+	viewers  [2]payload.Viewer
+	views    [2]kubeobject.View
 	// cost grows with all work on hints.
 	cost int
 }
@@ -42,21 +45,59 @@ func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey)
 	if len(event.Attributes) >= maxCachedAttributeCount {
 		return &unknownValues
 	}
-	if r.event != event {
-		r.event, r.cost = event, r.cost+event.GetSize(true)/parsedBytesPerCost
-		for side, version := range [...]*domain.KeyValue{&event.Current, &event.Previous} {
-			r.views[side] = r.viewers[side].ReadView(event.Current.Key, version.Value)
-		}
-	}
 	added := etcdwire.EventAttribute{Key: key}
-	for side := range r.views {
-		value, presence := r.views[side].GetAttribute(key.Value().Attribute)
-		if apiVersion := key.Value().APIVersion; len(value) <= maxAttributeBytes && (apiVersion == "" || apiVersion == string(r.views[side].APIVersion)) {
-			added.Values[side] = etcdwire.AttributeValue{Value: bytes.Clone(value), Presence: presence}
+	for side, version := range [...]*domain.KeyValue{&event.Current, &event.Previous} {
+		if len(version.Value) == 0 {
+			continue
 		}
+		tag, entry := r.cache.locateEntry(key, event.Current.Key, version)
+		value, isFound := r.cache.getValue(tag, entry)
+		if r.cost += 1 + len(version.Value)/hashedBytesPerCost; !isFound {
+			value = r.parseAttribute(event.Current.Key, version, side, key)
+			r.cache.setValue(tag, entry, value)
+		}
+		added.Values[side] = value
 	}
 	event.Attributes = append(event.Attributes, added)
 	return &event.Attributes[len(event.Attributes)-1].Values
+}
+
+func (r *attributeReader) parseAttribute(objectKey string, version *domain.KeyValue, side int, key attributeKey) etcdwire.AttributeValue {
+	view := &r.views[side]
+	if r.versions[side] != version {
+		r.versions[side], r.cost = version, r.cost+etcdwire.GetKeyValueSize(version)/parsedBytesPerCost
+		*view = r.viewers[side].ReadView(objectKey, version.Value)
+	}
+	value, presence := view.GetAttribute(key.Value().Attribute)
+	if apiVersion := key.Value().APIVersion; len(value) > maxAttributeBytes || (apiVersion != "" && apiVersion != string(view.APIVersion)) {
+		return etcdwire.AttributeValue{}
+	}
+	return etcdwire.AttributeValue{Value: bytes.Clone(value), Presence: presence}
+}
+
+// prepareEvents converts the events of a reply for the topic. It reads the attributes of the topic's index off the loop, where they
+// would limit the speed of a replay and delay all requests.
+func (t *topic) prepareEvents(task *eventloop.Task, stored []domain.Event) []merge.Event {
+	var keys []attributeKey
+	for _, attribute := range t.hints.attributes {
+		keys = append(keys, attribute.key)
+	}
+	events, reader, deliveryCount := make([]merge.Event, len(stored)), attributeReader{cache: t.hub.attributes.cache}, t.hints.estimateDeliveryCount()
+	convertEvents := func() {
+		for index := range stored {
+			events[index] = merge.NewEvent(stored[index])
+			events[index].Shared.WatcherCount = deliveryCount
+			for _, key := range keys {
+				reader.readAttribute(events[index].Shared, key)
+			}
+		}
+	}
+	if len(keys) == 0 || len(stored) == 0 {
+		convertEvents()
+	} else {
+		task.RunInBackground(convertEvents)
+	}
+	return events
 }
 
 var unknownValues [2]etcdwire.AttributeValue

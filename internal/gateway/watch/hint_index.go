@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"container/list"
 	"slices"
 
@@ -90,6 +91,7 @@ func (x *hintIndex) selectRequirement(w *watcher) int {
 func (x *hintIndex) addWatcher(w *watcher) {
 	selected := -1
 	if w.filter != nil {
+		w.topic.hub.openAttributeCache()
 		selected = x.selectRequirement(w)
 	}
 	if selected < 0 {
@@ -157,7 +159,10 @@ func (a *attributeIndex) indexEvents(concerned []*watcher, t *topic, firstIndex 
 	visited := map[*list.List]bool{nil: true}
 	for _, event := range t.Log.Events[firstIndex:] {
 		values := t.hub.attributes.readAttribute(event, a.key)
-		for _, side := range listSides(event) {
+		for position, side := range listSides(event) {
+			if position > 0 && values[0].Presence == values[1].Presence && bytes.Equal(values[0].Value, values[1].Value) {
+				break
+			}
 			key, watchers := bucketKey{string(values[side].Value), values[side].Presence}, &a.members
 			if revisions := a.revisions[key]; len(revisions) == 0 || revisions[len(revisions)-1] != event.Current.ModRevision {
 				a.revisions[key] = append(revisions, event.Current.ModRevision)

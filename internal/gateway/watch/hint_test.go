@@ -196,7 +196,8 @@ func TestBurstOfResumedWatchesGetsALimitedNumberOfIndexedReplays(t *testing.T) {
 }
 
 func TestEventWithoutItsCompactedPreviousValuePasses(t *testing.T) {
-	w := &watcher{Request: Request{Hint: newNodeHint(0)}, filter: newHintFilter(newNodeHint(0)), topic: &topic{hub: &Hub{}}}
+	w := &watcher{Request: Request{Hint: newNodeHint(0)}, filter: newHintFilter(newNodeHint(0)), topic: &topic{hub: newModel(t, 1, Options{}).hub}}
+	w.topic.hub.openAttributeCache()
 	for version, expected := range []bool{true, false, true} {
 		event := etcdwire.NewEvent(domain.Event{Current: domain.KeyValue{ModRevision: 5, Version: int64(version), Value: encodePod(1, 0)}})
 		require.Equal(t, expected, w.matchEvent(event), "version %d", version)

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 // A source divides a long gap by revision and reads the parts at once. The rest of a truncated reply remains a
@@ -181,7 +182,10 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 		reply, readSpan := h.readChanges(task, request)
 		// readSpan is narrower if the route has been split, and the source is about to be replaced.
 		isValid := reply.Status == wire.StatusOK && reply.Through > request.After && readSpan == request.Span
-		if !isValid && reply.Status != wire.StatusCompacted && !t.isIndexedReplay() {
+		var events []merge.Event
+		if isValid {
+			events = t.prepareEvents(task, reply.Events)
+		} else if reply.Status != wire.StatusCompacted && !t.isIndexedReplay() {
 			task.Sleep(historyRetryDelay)
 		}
 		g.Read.(*historyRead).release()
@@ -191,7 +195,7 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 			storedBytes, decodedBytes := measureEvents(reply.Events)
 			t.replay.readBytes += storedBytes
 			s.updateReadWidth(&request, reply, storedBytes, decodedBytes)
-			s.FillGap(g, reply.Events, reply.Through, t.hints.estimateDeliveryCount())
+			s.FillGap(g, events, reply.Through)
 			// An eviction must not come between the last necessary reply and its delivery.
 			t.mergeEvents()
 		} else if t.isIndexedReplay() {

@@ -125,7 +125,7 @@ type Statistics struct {
 	BufferedBytes int64
 	// UnmergedBytes is the size of events that wait for a gap, or for another shard to close their revision.
 	UnmergedBytes int64
-	// CachedBytes is the size of the values that replicas omit from later events.
+	// CachedBytes is the size of the values that replicas omit from later events, and of the cache of attributes.
 	CachedBytes int64
 	// UnreadBytes is the size of responses that clients have not read.
 	UnreadBytes int64
@@ -169,7 +169,7 @@ type Hub struct {
 	statistics   Statistics
 	// buffers is the parent of the budgets of events, cached values and sources. It has no limit of its own.
 	buffers *flowcontrol.Budget
-	// eventMemory is charged by events, and cachedValues by the valueCache of each feed.
+	// eventMemory is charged by events, and cachedValues by the valueCache of each feed and by the attributeCache.
 	eventMemory, cachedValues *flowcontrol.Budget
 	events                    *merge.Pool
 	// unread is the parent of each stream's window. It counts each of sharedEvents once.

@@ -114,14 +114,11 @@ func (i *Input) SplitGap(index int, through domain.Revision) {
 }
 
 // FillGap takes all events of gap that are at or below through.
-// watcherCount is the etcdwire.Event.WatcherCount of events.
-func (i *Input) FillGap(gap *Gap, events []domain.Event, through domain.Revision, watcherCount int) {
+func (i *Input) FillGap(gap *Gap, events []Event, through domain.Revision) {
 	index := slices.Index(i.gaps, gap)
 	run := i.getRunBefore(index)
 	for _, event := range events {
-		filled := NewEvent(event)
-		filled.Shared.WatcherCount = watcherCount
-		i.appendEvent(run, filled)
+		i.appendEvent(run, event)
 	}
 	if gap.After = through; gap.After >= gap.Through || failpoint.IsEnabled("truncated-reply-closes-gap") {
 		run.events, run.size = append(run.events, gap.following.events...), run.size+gap.following.size

@@ -14,10 +14,10 @@ import (
 const shardCount, lastRevision = 3, 200
 
 // listEvents returns the events of shard in (after, through]. The shards take the revisions in turn.
-func listEvents(shard int, after, through domain.Revision) (events []domain.Event) {
+func listEvents(shard int, after, through domain.Revision) (events []Event) {
 	for revision := after + 1; revision <= through; revision++ {
 		if int(revision)%shardCount == shard {
-			events = append(events, domain.Event{Current: domain.KeyValue{ModRevision: revision}})
+			events = append(events, NewEvent(domain.Event{Current: domain.KeyValue{ModRevision: revision}}))
 		}
 	}
 	return events
@@ -33,7 +33,7 @@ func applyRandomStep(random *rand.Rand, shard int, input *Input, feedThrough *do
 			input.AddGap(through)
 		} else {
 			for _, event := range listEvents(shard, *feedThrough, through) {
-				input.AddFeedEvent(NewEvent(event))
+				input.AddFeedEvent(event)
 			}
 		}
 		*feedThrough = through
@@ -50,7 +50,7 @@ func applyRandomStep(random *rand.Rand, shard int, input *Input, feedThrough *do
 		if through := min(gap.After+width, gap.Through); step < 12 && through < gap.Through {
 			input.SplitGap(index, through)
 		} else {
-			input.FillGap(gap, listEvents(shard, gap.After, through), through, 1)
+			input.FillGap(gap, listEvents(shard, gap.After, through), through)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func TestManyInputsDoNotRetainTheArraysOfABacklog(t *testing.T) {
 	input := mergers[0].NewInput()
 	mergers[0].SetInputs([]*Input{&input})
 	input.AddGap(lastRevision)
-	input.FillGap(input.gaps[0], listEvents(0, 0, lastRevision), lastRevision, 1)
+	input.FillGap(input.gaps[0], listEvents(0, 0, lastRevision), lastRevision)
 	require.True(t, mergers[0].ExtendLog())
 	require.Zero(t, cap(input.unmerged.events))
 }

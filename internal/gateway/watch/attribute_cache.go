@@ -1,0 +1,83 @@
+package watch
+
+import (
+	"bytes"
+	"sync"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+// The attributeCache takes 1/attributeBufferShare of Options.BufferBytes, and at most maxAttributeCacheBytes.
+const attributeBufferShare, maxAttributeCacheBytes = 16, 16 << 20
+
+// attributeCache holds the attributes of recently parsed versions, because the current version of an event is the previous
+// one of a later event. It is direct-mapped by revision, and safe for concurrent use.
+type attributeCache struct {
+	mutex   sync.Mutex
+	entries []attributeEntry
+}
+
+// attributeTag identifies an attribute of a version. The versions of an imported transaction, and those before and after a
+// restore, may share a revision, so it includes the content.
+type attributeTag struct {
+	revision domain.Revision
+	// hash covers the attribute's key, and the version's key and stored value.
+	hash uint64
+}
+
+// attributeEntry fills a line of the CPU caches, and has no pointers. A longer value is not cached.
+type attributeEntry struct {
+	// tag is the result of addChecksum, so an altered entry is not found.
+	tag      attributeTag
+	presence kubeobject.Presence
+	length   uint8
+	value    [46]byte
+}
+
+func (t attributeTag) addChecksum(entry *attributeEntry) attributeTag {
+	t.hash += xxhash.Sum64(entry.value[:]) + uint64(entry.presence)<<8 + uint64(entry.length)
+	return t
+}
+
+// openAttributeCache allocates the cache for the first hint.
+func (h *Hub) openAttributeCache() {
+	if h.attributes.cache == nil {
+		size := min(h.options.BufferBytes/attributeBufferShare, maxAttributeCacheBytes)
+		h.attributes.cache = &attributeCache{entries: make([]attributeEntry, max(size/int64(unsafe.Sizeof(attributeEntry{})), 1))}
+		h.cachedValues.Add(size)
+	}
+}
+
+// locateEntry returns the tag of key in version, and the only entry that can have it.
+func (c *attributeCache) locateEntry(key attributeKey, objectKey string, version *domain.KeyValue) (attributeTag, *attributeEntry) {
+	attribute := key.Value()
+	keyHash := xxhash.Sum64String(attribute.Attribute.Name) + 3*xxhash.Sum64String(attribute.APIVersion)
+	if attribute.Attribute.IsLabel {
+		keyHash = ^keyHash
+	}
+	tag := attributeTag{version.ModRevision, keyHash + 5*xxhash.Sum64String(objectKey) + 7*xxhash.Sum64(version.Value)}
+	return tag, &c.entries[(uint64(version.ModRevision)+keyHash)%uint64(len(c.entries))]
+}
+
+func (c *attributeCache) getValue(tag attributeTag, entry *attributeEntry) (value etcdwire.AttributeValue, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry.tag != tag.addChecksum(entry) {
+		return value, false
+	}
+	return etcdwire.AttributeValue{Value: bytes.Clone(entry.value[:entry.length]), Presence: entry.presence}, true
+}
+
+func (c *attributeCache) setValue(tag attributeTag, entry *attributeEntry, value etcdwire.AttributeValue) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(value.Value) <= len(entry.value) {
+		entry.presence, entry.length = value.Presence, uint8(copy(entry.value[:], value.Value))
+		entry.tag = tag.addChecksum(entry)
+	}
+}

@@ -1,0 +1,68 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+const largePodBytes = 100 * parsedBytesPerCost
+
+func encodeLargePod(nodeName string) []byte {
+	return payload.Encode(fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Pod","metadata":{},"spec":{"nodeName":%q},"status":%q}`, nodeName, strings.Repeat("x", largePodBytes)))
+}
+
+// commitUpdates changes the node of one large pod count times.
+func (m *model) commitUpdates(count int) {
+	var previous domain.KeyValue
+	for index := range count {
+		current := domain.KeyValue{Key: getNamespacePrefix(2) + "a", Version: previous.Version + 1, Value: encodeLargePod(fmt.Sprint(index % 10))}
+		current.ModRevision = m.commitEvents(domain.Event{Current: current, Previous: previous})
+		previous = current
+	}
+}
+
+func TestLiveVersionIsParsedOnce(t *testing.T) {
+	const eventCount = 200
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	c.create(Request{Span: typeSpan, Hint: newNodeHint(0)})
+	m.RunFor(settleTime)
+	m.commitUpdates(eventCount)
+	m.RunFor(settleTime)
+	c.requireComplete()
+	require.InEpsilon(t, eventCount*largePodBytes/parsedBytesPerCost, m.hub.attributes.cost, 0.2)
+}
+
+func TestReplayIsParsedOffTheLoop(t *testing.T) {
+	const eventCount = 200
+	m := newModel(t, 1, Options{})
+	m.commitUpdates(eventCount)
+	m.knownRevision, m.maxReplyEventCount = m.revision, 50
+	c := m.openClient()
+	c.create(Request{Span: typeSpan, Hint: newNodeHint(0), StartRevision: 1})
+	m.RunFor(settleTime)
+	c.requireComplete()
+	require.Equal(t, eventCount, m.readEventCount)
+	require.Less(t, m.hub.attributes.cost, eventCount)
+}
+
+func TestAttributeCacheReturnsOnlyIntactAttributesOfTheSameValue(t *testing.T) {
+	reader, key := attributeReader{cache: &attributeCache{entries: make([]attributeEntry, 1)}}, newHintFilter(newNodeHint(0)).keys[0]
+	readNodeName := func(nodeName string) string {
+		event := etcdwire.NewEvent(domain.Event{Current: domain.KeyValue{ModRevision: 5, Version: 1, Value: encodeLargePod(nodeName)}})
+		return string(reader.readAttribute(event, key)[0].Value)
+	}
+	longName := strings.Repeat("n", 100)
+	for _, nodeName := range []string{"a", "a", "b", longName, longName, "b"} {
+		require.Equal(t, nodeName, readNodeName(nodeName))
+	}
+	reader.cache.entries[0].value[0] ^= 1
+	require.Equal(t, "b", readNodeName("b"))
+}
