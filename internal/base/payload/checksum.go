@@ -32,6 +32,14 @@ func LacksChecksum(stored []byte) bool {
 	return len(stored) > 0 && (stored[0] == codecRaw || stored[0] == codecSnappy)
 }
 
+// GetFingerprint returns a prefix of stored that identifies the value: its checksum, or else all of it.
+func GetFingerprint(stored []byte) []byte {
+	if LacksChecksum(stored) {
+		return stored
+	}
+	return stored[:min(len(stored), checkedHeaderSize)]
+}
+
 // AddChecksum returns the value of key in the form of format version 4. It returns stored itself unless LacksChecksum.
 func AddChecksum(key string, stored []byte) []byte {
 	if !LacksChecksum(stored) {

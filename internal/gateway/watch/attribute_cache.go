@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
@@ -26,7 +27,7 @@ type attributeCache struct {
 // restore, may share a revision, so it includes the content.
 type attributeTag struct {
 	revision domain.Revision
-	// hash covers the attribute's key, and the version's key and stored value.
+	// hash covers the attribute's key, and the version's value.
 	hash uint64
 }
 
@@ -54,13 +55,13 @@ func (h *Hub) openAttributeCache() {
 }
 
 // locateEntry returns the tag of key in version, and the only entry that can have it.
-func (c *attributeCache) locateEntry(key attributeKey, objectKey string, version *domain.KeyValue) (attributeTag, *attributeEntry) {
+func (c *attributeCache) locateEntry(key attributeKey, version *domain.KeyValue) (attributeTag, *attributeEntry) {
 	attribute := key.Value()
 	keyHash := xxhash.Sum64String(attribute.Attribute.Name) + 3*xxhash.Sum64String(attribute.APIVersion)
 	if attribute.Attribute.IsLabel {
 		keyHash = ^keyHash
 	}
-	tag := attributeTag{version.ModRevision, keyHash + 5*xxhash.Sum64String(objectKey) + 7*xxhash.Sum64(version.Value)}
+	tag := attributeTag{version.ModRevision, keyHash + 5*xxhash.Sum64(payload.GetFingerprint(version.Value))}
 	return tag, &c.entries[(uint64(version.ModRevision)+keyHash)%uint64(len(c.entries))]
 }
 

@@ -12,17 +12,17 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
-const largePodBytes = 100 * parsedBytesPerCost
+const largePodKey, largePodBytes = "/registry/pods/n2/a", 100 * parsedBytesPerCost
 
 func encodeLargePod(nodeName string) []byte {
-	return payload.Encode(fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Pod","metadata":{},"spec":{"nodeName":%q},"status":%q}`, nodeName, strings.Repeat("x", largePodBytes)))
+	return payload.EncodeWithChecksum(largePodKey, fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Pod","metadata":{},"spec":{"nodeName":%q},"status":%q}`, nodeName, strings.Repeat("x", largePodBytes)))
 }
 
 // commitUpdates changes the node of one large pod count times.
 func (m *model) commitUpdates(count int) {
 	var previous domain.KeyValue
 	for index := range count {
-		current := domain.KeyValue{Key: getNamespacePrefix(2) + "a", Version: previous.Version + 1, Value: encodeLargePod(fmt.Sprint(index % 10))}
+		current := domain.KeyValue{Key: largePodKey, Version: previous.Version + 1, Value: encodeLargePod(fmt.Sprint(index % 10))}
 		current.ModRevision = m.commitEvents(domain.Event{Current: current, Previous: previous})
 		previous = current
 	}
@@ -56,7 +56,7 @@ func TestReplayIsParsedOffTheLoop(t *testing.T) {
 func TestAttributeCacheReturnsOnlyIntactAttributesOfTheSameValue(t *testing.T) {
 	reader, key := attributeReader{cache: &attributeCache{entries: make([]attributeEntry, 1)}}, newHintFilter(newNodeHint(0)).keys[0]
 	readNodeName := func(nodeName string) string {
-		event := etcdwire.NewEvent(domain.Event{Current: domain.KeyValue{ModRevision: 5, Version: 1, Value: encodeLargePod(nodeName)}})
+		event := etcdwire.NewEvent(domain.Event{Current: domain.KeyValue{Key: largePodKey, ModRevision: 5, Version: 1, Value: encodeLargePod(nodeName)}})
 		return string(reader.readAttribute(event, key)[0].Value)
 	}
 	longName := strings.Repeat("n", 100)

@@ -50,9 +50,9 @@ func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey)
 		if len(version.Value) == 0 {
 			continue
 		}
-		tag, entry := r.cache.locateEntry(key, event.Current.Key, version)
+		tag, entry := r.cache.locateEntry(key, version)
 		value, isFound := r.cache.getValue(tag, entry)
-		if r.cost += 1 + len(version.Value)/hashedBytesPerCost; !isFound {
+		if r.cost += 1 + len(payload.GetFingerprint(version.Value))/hashedBytesPerCost; !isFound {
 			value = r.parseAttribute(event.Current.Key, version, side, key)
 			r.cache.setValue(tag, entry, value)
 		}
