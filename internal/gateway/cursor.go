@@ -18,6 +18,8 @@ const (
 	maxCursorCount     = 4096
 	// A list counts as under way for activeListTimeout after a scan.
 	activeListTimeout = time.Second
+	// Many clients read only a first page. The others return within about secondPageFactor times its duration.
+	secondPageFactor = 4
 	// maxCursorsPerKey bounds the search for the cursor of a page.
 	maxCursorsPerKey = 16
 	// getListRate exceeds the speed of a list by at most maxMeasuredSpeedup, or by maxEstimatedSpeedup if it has to
@@ -50,6 +52,8 @@ type cursorTable struct {
 	loop    *eventloop.Loop
 	cursors map[cursorKey][]*cursor
 	count   int
+	// activeUntil has the cursors of lists that are still long, with the time at which each counts as abandoned.
+	activeUntil map[*cursor]time.Duration
 	// A list of longestCount keys was under way at longestTime.
 	longestCount int64
 	longestTime  time.Duration
@@ -68,8 +72,17 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 	skippedCount := c.remainingCount - r.count
 	c.remainingCount = r.count - r.readCount
 	c.servedCount, c.servedBytes, c.waitTime = c.servedCount+r.readCount, c.servedBytes+r.readBytes, c.waitTime+r.waitTime
+	switch {
+	case c.remainingCount < t.loop.Tuning.Lists.LongPageCount*r.readCount:
+		delete(t.activeUntil, c) // The last pages may go to other gateways.
+	case r.request.Revision > 0:
+		t.activeUntil[c] = t.loop.GetTime() + nextPageTimeout
+	default:
+		t.activeUntil[c] = t.loop.GetTime() + min(secondPageFactor*(t.loop.GetTime()-r.startTime), activeListTimeout)
+	}
 	c.timer.Stop()
 	c.timer = t.loop.RunAfter(nextPageTimeout, func() {
+		delete(t.activeUntil, c)
 		c.prefetcher.closePagesBefore(0)
 		c.timer = t.loop.RunAfter(min(t.loop.GetTime()-nextPageTimeout-c.startTime, maxCursorRetention), func() { t.removeCursor(key, c) })
 	})
@@ -100,7 +113,24 @@ func (t *cursorTable) rankList(l *List) (hasPriority bool) {
 	if now := t.loop.GetTime(); keyCount >= t.longestCount || now-t.longestTime > activeListTimeout {
 		t.longestCount, t.longestTime = keyCount, now
 	}
-	return 4*keyCount >= t.longestCount
+	return t.hasPriority(keyCount)
+}
+
+func (t *cursorTable) hasPriority(keyCount int64) bool { return 4*keyCount >= t.longestCount }
+
+// countActiveLists counts the long lists that are under way, through any gateway.
+func (t *cursorTable) countActiveLists() (ordinaryCount, priorityCount int) {
+	now := t.loop.GetTime()
+	for c, endTime := range t.activeUntil {
+		switch {
+		case now >= endTime:
+		case t.hasPriority(c.initialCount):
+			priorityCount++
+		default:
+			ordinaryCount++
+		}
+	}
+	return ordinaryCount, priorityCount
 }
 
 // findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list

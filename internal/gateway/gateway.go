@@ -108,14 +108,14 @@ type Gateway struct {
 // New returns the gateway of a node. It may be called before the first routing table exists.
 func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gateway {
 	options = options.applyDefaults()
-	cursors := &cursorTable{loop: loop, cursors: map[cursorKey][]*cursor{}}
+	cursors := &cursorTable{loop: loop, cursors: map[cursorKey][]*cursor{}, activeUntil: map[*cursor]time.Duration{}}
 	options.Watch.GetListRate, options.Watch.Bounds = cursors.getListRate, dependencies.Bounds
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
 		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions.FetchRevision),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
-	g.starts.admission, g.promptFetcher = g.admission, g.fetcher
+	g.starts.admission, g.starts.cursors, g.promptFetcher = g.admission, cursors, g.fetcher
 	if dependencies.FetchRevisionPromptly != nil {
 		g.promptFetcher = watch.NewRevisionFetcher(dependencies.FetchRevisionPromptly)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -27,7 +28,9 @@ type part struct {
 // and every chunk knows whether it is the last.
 type listReader struct {
 	*List
-	snapshot domain.Revision
+	// startTime follows any wait in the startQueue.
+	startTime time.Duration
+	snapshot  domain.Revision
 	// minClosed is the wire.ScanRequest.MinClosed of all scans.
 	minClosed domain.Revision
 	mode      deliveryMode
@@ -50,6 +53,7 @@ type listReader struct {
 }
 
 func (r *listReader) read(task *eventloop.Task) error {
+	r.startTime = r.gateway.loop.GetTime()
 	if err := r.selectSnapshot(task); err != nil {
 		return err
 	}

@@ -12,11 +12,13 @@ import (
 
 const (
 	startInterval = 10 * time.Millisecond
-	// One list starts in each maxStartInterval despite a backlog, and none waits longer than maxStartDelay. That leaves
-	// time for a page within an API server's request timeout of 60 s.
-	maxStartInterval, maxStartDelay = 500 * time.Millisecond, 45 * time.Second
-	// bypassCount lists with priority bypass the queue in each activeListTimeout.
-	bypassCount = 8
+	// No list waits longer than maxStartDelay. That leaves time for a page within an API server's request timeout of 60 s.
+	maxStartDelay = 45 * time.Second
+	// Within backlogTimeout of a backlog, a list starts only while fewer than maxActiveCount others are under way. The
+	// lists with priority are counted apart. Fewer would not use the capacity, because each has one page open at a time.
+	backlogTimeout, maxActiveCount, maxActivePriorityCount = time.Second, 8, 12
+	// rankingDelay lets the first pages of the longest lists reach each gateway before another list counts as the longest.
+	rankingDelay = 250 * time.Millisecond
 	// keysPerBlock is about the number of keys that one scan without an index examines.
 	keysPerBlock = 3000
 )
@@ -25,24 +27,25 @@ var errTooManyScans = fmt.Errorf("%w: a list with a selector and no index waited
 
 // startQueue holds long lists until they can finish, so that a storm ends in order and no timeout discards work.
 //
-//   - A new list waits while the scans of others do. The watch after a list replays all changes since the list's snapshot, and a
-//     list that has not started has none. It holds no slot between its pages, so slow clients delay nobody.
+//   - A new list waits while enough others are under way to cause a backlog. The watch after a list replays all changes since the
+//     list's snapshot, and a list that has not started has none. Without a backlog any number may start, so slow clients delay nobody.
 //   - A filtered response that examines many blocks also waits for one of a few turns, even on a later page. With equal shares,
 //     all such responses would reach their timeout together.
 //
-// journal/storm-order.md and journal/selector-storm.md have the measurements.
+// journal/storm-pacing.md and journal/selector-storm.md have the measurements.
 type startQueue struct {
 	admission *admission
+	cursors   *cursorTable
 	// waiting is charged the keys of each list, so the shorter ones start first.
 	waiting flowcontrol.FairQueue[startFlow, waitingList]
-	// filtering has the filtered lists that have started and not ended.
-	filtering []*List
+	// started has the lists that have started here, until the end of that response.
+	started []*List
 	// timer is pending while waiting is not empty.
 	timer *eventloop.Timer
-	// batchSize doubles while no backlog appears.
-	batchSize     int
-	lastStartTime time.Duration
-	bypasses      [bypassCount]bypass
+	// batchSize grows while no backlog appears.
+	batchSize int
+	// backlogEndTime is backlogTimeout after the last backlog.
+	backlogEndTime time.Duration
 }
 
 type startFlow struct {
@@ -58,12 +61,6 @@ type waitingList struct {
 	resolve func()
 }
 
-// bypass records a list that has started because of its priority.
-type bypass struct {
-	time     time.Duration
-	keyCount int64
-}
-
 // awaitTurn reports whether l, which will read about keyCount keys, has had to wait. It first calls release. After
 // maxDelay, it leaves l.hasStarted unset if l needs a turn and none is free.
 func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, keyCount int64, maxDelay time.Duration, release func()) (hasWaited bool) {
@@ -74,7 +71,7 @@ func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, keyCount int64, ma
 	}
 	release()
 	if !q.timer.IsPending() {
-		q.timer, q.batchSize, q.lastStartTime = loop.RunAfter(startInterval, q.startLists), 1, loop.GetTime()
+		q.timer, q.batchSize = loop.RunAfter(startInterval, q.startLists), 1
 	}
 	flow := startFlow{client: l.request.Client, namespace: l.getNamespace(), isPinned: l.request.Revision > 0}
 	if l.isFiltered() {
@@ -101,15 +98,34 @@ func (q *startQueue) canStartAtOnce(l *List) bool {
 	if l.isFiltered() && (!q.hasFreeTurn() || q.waiting.FindFirst(func(w waitingList) bool { return w.isFiltered() && w.request.Revision > 0 }) != nil) {
 		return false
 	}
-	return l.request.Revision > 0 || q.waiting.GetLength() == 0 && !q.admission.hasBacklog() || l.hasPriority && q.tryBypass(l.spanCount)
+	if l.request.Revision > 0 {
+		return true
+	}
+	// Each gateway admits this many before it learns of the others' lists.
+	ordinaryCount, priorityCount := q.countActiveLists()
+	return q.waiting.GetLength() == 0 && ordinaryCount+priorityCount < maxActiveCount/2
+}
+
+// countActiveLists includes the lists that other gateways have started. The pages of all lists collect at the
+// slowest gateway, so the others see a backlog only now and then.
+func (q *startQueue) countActiveLists() (ordinaryCount, priorityCount int) {
+	ordinaryCount, priorityCount = q.cursors.countActiveLists()
+	for _, l := range q.started {
+		if l.hasPriority {
+			priorityCount++
+		} else {
+			ordinaryCount++
+		}
+	}
+	return ordinaryCount, priorityCount
 }
 
 // hasFreeTurn ignores the lists that wait for their client, their client's memory or a failed shard.
 func (q *startQueue) hasFreeTurn() bool {
 	now, freeCount := q.admission.loop.GetTime(), max(q.admission.options.ScanConcurrency/2, 1)
 	lacksMemory := func(p *permit) bool { return p.item.IsQueued() && !p.hasMemory() }
-	for _, l := range q.filtering {
-		if !l.isWindowFull() && !l.account.awaitsUnresponsiveShard(now) && !slices.ContainsFunc(l.account.permits, lacksMemory) {
+	for _, l := range q.started {
+		if l.isFiltered() && !l.isWindowFull() && !l.account.awaitsUnresponsiveShard(now) && !slices.ContainsFunc(l.account.permits, lacksMemory) {
 			freeCount--
 		}
 	}
@@ -117,48 +133,44 @@ func (q *startQueue) hasFreeTurn() bool {
 }
 
 func (q *startQueue) startList(l *List) {
-	if !l.hasStarted && l.isFiltered() {
-		q.filtering = append(q.filtering, l)
+	if !l.hasStarted {
+		q.started = append(q.started, l)
 	}
 	l.hasStarted = true
 }
 
-// releaseTurn does nothing unless l has a turn.
+// releaseTurn does nothing unless l has started.
 func (q *startQueue) releaseTurn(l *List) {
-	if l.hasStarted && l.isFiltered() {
-		q.filtering = slices.DeleteFunc(q.filtering, func(other *List) bool { return other == l })
+	if l.hasStarted {
+		q.started = slices.DeleteFunc(q.started, func(other *List) bool { return other == l })
 	}
-}
-
-// tryBypass also displaces the record of a much shorter list, which had priority only because it came first.
-func (q *startQueue) tryBypass(keyCount int64) bool {
-	now := q.admission.loop.GetTime()
-	for index, earlier := range q.bypasses {
-		if now-earlier.time > activeListTimeout || 2*earlier.keyCount < keyCount {
-			q.bypasses[index] = bypass{now, keyCount}
-			return true
-		}
-	}
-	return false
 }
 
 func (q *startQueue) startLists() {
-	a, newCount := q.admission, 0
-	if now := a.loop.GetTime(); !a.hasBacklog() {
-		newCount, q.batchSize, q.lastStartTime = q.batchSize, min(2*q.batchSize, 2*a.options.ScanConcurrency), now
-	} else if q.batchSize = 1; now-q.lastStartTime >= maxStartInterval {
-		newCount, q.lastStartTime = 1, now
+	a, now := q.admission, q.admission.loop.GetTime()
+	if a.hasBacklog() {
+		q.batchSize, q.backlogEndTime = 1, now+backlogTimeout
+	}
+	ordinaryCount, priorityCount := q.countActiveLists()
+	newCount, newPriorityCount := min(maxActiveCount-ordinaryCount, 1), min(maxActivePriorityCount-priorityCount, 1)
+	if now >= q.backlogEndTime {
+		newCount, q.batchSize = q.batchSize, min(q.batchSize+1, a.options.ScanConcurrency)
+	}
+	isPreferred := func(l *List) bool {
+		return newPriorityCount > 0 && now-l.requestTime >= rankingDelay && l.hasPriority && q.cursors.hasPriority(l.spanCount)
 	}
 	for {
 		hasFreeTurn := q.hasFreeTurn()
 		item := q.waiting.FindFirst(func(w waitingList) bool {
-			return (newCount > 0 || w.request.Revision > 0) && (hasFreeTurn || !w.isFiltered())
+			return (newCount > 0 || w.request.Revision > 0 || isPreferred(w.List)) && (hasFreeTurn || !w.isFiltered())
 		})
 		if item == nil {
 			break
 		}
 		next := q.waiting.Serve(item)
-		if next.request.Revision <= 0 {
+		if isPreferred(next.List) {
+			newPriorityCount--
+		} else if next.request.Revision <= 0 {
 			newCount--
 		}
 		q.startList(next.List)

@@ -14,18 +14,27 @@ func (s *syntheticStore) getLongListRequest(client ClientID, keyCount int) ListR
 	return ListRequest{Client: client, Span: keyspace.Span{Start: podsSpan.Start, End: s.keyValues[keyCount].Key}, Limit: 70}
 }
 
-func TestLongListsWaitForABacklogAndThenTakeANewSnapshot(t *testing.T) {
+func TestLongListsWaitForOthersAndThenTakeANewSnapshot(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	s.hasBulkBacklog = true
-	require.Less(t, s.measureList(s.getLongListRequest(1, 8000)), startInterval, "the longest list")
+	require.Less(t, s.measureList(s.getLongListRequest(1, 8000)), startInterval, "the first list")
+	for index := range maxActiveCount {
+		request := s.getLongListRequest(9, 1000+index)
+		request.Revision = s.gateway.GetKnownRevision()
+		s.measureList(request) // A later page, of a list that another gateway has started
+	}
 	require.Less(t, s.measureList(s.getLongListRequest(1, 200)), startInterval, "a short list")
-	longer, shorter := s.startList(s.getLongListRequest(2, 1900), 0), s.startList(s.getLongListRequest(3, 600), 0)
-	s.RunFor(maxStartInterval / 2)
+	require.Less(t, s.measureList(s.getLongListRequest(1, 7000)), rankingDelay+3*startInterval, "a list with priority")
+	longer, shorter := s.startList(s.getLongListRequest(2, 1700), 0), s.startList(s.getLongListRequest(3, 600), 0)
+	s.RunFor(2 * activeListTimeout)
 	require.Zero(t, longer.chunkCount+shorter.chunkCount)
 	require.Zero(t, s.gateway.GetStatistics().ListBytes)
 
-	s.hasBulkBacklog, s.fetchCount = false, 0
-	s.RunFor(4 * startInterval)
+	s.hasBulkBacklog = false
+	s.RunFor(backlogTimeout - 2*startInterval)
+	require.Zero(t, longer.chunkCount+shorter.chunkCount, "the pages may be waiting at another gateway")
+	s.fetchCount = 0
+	s.RunFor(6 * startInterval)
 	require.Equal(t, []int{70, 70}, []int{longer.keyCount, shorter.keyCount})
 	require.Less(t, shorter.endTime, longer.endTime)
 	require.Equal(t, 2, s.fetchCount)
@@ -41,7 +50,7 @@ func TestLongListsStartDespiteALastingBacklog(t *testing.T) {
 	}
 	s.RunFor(time.Second)
 	s.node.Run(calls[len(calls)-1].Close)
-	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), 3*maxStartInterval, "the list of another client")
+	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), 3*activeListTimeout/2, "the list of another client")
 	s.RunFor(maxStartDelay)
 	for _, call := range calls[:len(calls)-1] {
 		require.Equal(t, 70, call.keyCount)

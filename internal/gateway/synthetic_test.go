@@ -250,7 +250,7 @@ func (s *syntheticStore) requireIdle() {
 	statistics := s.gateway.GetStatistics()
 	require.Zero(s.t, statistics.ListBytes)
 	require.Zero(s.t, a.slots)
-	require.Empty(s.t, s.gateway.starts.filtering)
+	require.Empty(s.t, s.gateway.starts.started)
 	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.memory.quotas)+a.holders.Len())
 	require.LessOrEqual(s.t, statistics.PeakListBytes, a.options.ListMemoryBytes)
 }
