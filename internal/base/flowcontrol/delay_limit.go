@@ -14,6 +14,8 @@ const (
 	settledRatio = 0.25
 	// recoveryFactor replaces the growth factor below DelayLimit.recoveryLimit.
 	recoveryFactor = 1.4
+	// recentSampleCount is about the number of samples in delaySignal.recentLatency.
+	recentSampleCount = 4
 )
 
 // DelayOptions configure a DelayLimit. The unit of the limit is the caller's.
@@ -63,6 +65,8 @@ type delaySignal struct {
 	sampleCount int
 	// baseline is the latency without the work. It starts at MaxToleratedDelay.
 	baseline time.Duration
+	// recentLatency is a moving average, as of sampleTime.
+	recentLatency, sampleTime time.Duration
 }
 
 // NewDelayLimit returns a limit at options.Max for signalCount kinds of requests.
@@ -89,7 +93,15 @@ func (l *DelayLimit) AddSample(now time.Duration, signalIndex int, latency time.
 		s.samples[s.sampleCount%maxDelaySampleCount] = latency
 	}
 	s.sampleCount++
+	s.recentLatency, s.sampleTime = s.recentLatency+(latency-s.recentLatency)/recentSampleCount, now
 	l.GetLimit(now)
+}
+
+// IsDelayed reports whether the last few requests of a signal exceeded its baseline by both minDelay and the baseline itself.
+// That reacts within a round trip, and the limit only after an interval.
+func (l *DelayLimit) IsDelayed(now time.Duration, signalIndex int, minDelay time.Duration) bool {
+	s := &l.signals[signalIndex]
+	return now-s.sampleTime < AdjustmentInterval && s.recentLatency-s.baseline > max(s.baseline, minDelay)
 }
 
 // RecordUsage records how much of the limit the work uses from now on, and whether more work waits.

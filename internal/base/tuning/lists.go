@@ -32,6 +32,10 @@ type Lists struct {
 	MinPacedBytes      int
 	MinReplyRate       float64
 	ToleratedQueueTime time.Duration
+	// A gateway requests about PacedRequestRate bytes of pages and history per second while its point reads take twice as
+	// long as without them, and at least MinPacingDelay longer.
+	PacedRequestRate float64
+	MinPacingDelay   time.Duration
 }
 
 func drawLists(random *rand.Rand) Lists {
@@ -47,6 +51,8 @@ func drawLists(random *rand.Rand) Lists {
 		MinPacedBytes:          drawValue(random, 64<<10, 1),
 		MinReplyRate:           drawValue[float64](random, 32<<20, 64<<10),
 		ToleratedQueueTime:     drawValue(random, 6*time.Millisecond, 1),
+		PacedRequestRate:       drawValue[float64](random, 100<<20, 4<<20),
+		MinPacingDelay:         drawValue(random, time.Millisecond, 0),
 		MaxTurnWaitTime:        drawValue(random, 25*time.Second, 5*time.Millisecond),
 		MaxFilteredPageTime:    drawValue(random, 35*time.Second, 5*time.Millisecond),
 	}

@@ -17,6 +17,9 @@ import (
 // saturated link by connection, so bulk replies from many nodes would starve the one connection that
 // carries a busy shard. The bulk window therefore bounds the bytes of all requested replies, and
 // adapts to the latency of point requests. journal/delay-limit.md has the measurements.
+//
+// With short round trips, even the smallest window saturates the CPUs, whose queues know no priority. So the calls are
+// also paced while point reads are delayed, and queue here by class; see journal/storm-pacing.md.
 var bulkLimitOptions = flowcontrol.DelayOptions{
 	Min: wire.MaxPageBytes, Resting: 4 * wire.MaxPageBytes, Max: 1 << 30, BackoffFactor: 0.6, GrowthFactor: 1.3,
 	Quantile: 0.5, MinToleratedDelay: 3 * time.Millisecond, MaxToleratedDelay: 6 * time.Millisecond, MinSampleCount: 10,
@@ -29,6 +32,10 @@ const (
 	minFillRatio  = 1.0 / 16
 	// minUrgentBytes is the lowest limit for urgent calls, which also wait for no other call.
 	minUrgentBytes = 2 * wire.MaxPageBytes
+	// minOrdinaryShare is the part of the paced rate that remains for classOrdinary beside classPreferred.
+	minOrdinaryShare = 0.25
+	// pacingInterval is the longest time until a paced call is considered again, and the length of a burst.
+	pacingInterval = 4 * time.Millisecond
 )
 
 // The latency signals of the window.
@@ -59,12 +66,14 @@ type bulkWindow struct {
 	limit *flowcontrol.DelayLimit
 	// usedBytes is the charge of the open calls.
 	usedBytes [bulkClassCount]int64
+	// buckets pace the classes. That of classUrgent is never charged, and all are full while reads are not delayed.
+	buckets [bulkClassCount]flowcontrol.TokenBucket
 	// openCounts has the number of open calls to each node.
 	openCounts map[domain.NodeID]int
 	pageQueues map[pageQueueKey]*pageQueue
-	// While a queue is not empty, timer is pending.
-	queues [bulkClassCount]flowcontrol.FairQueue[bulkFlow, *bulkCall]
-	timer  *eventloop.Timer
+	// While a queue is not empty, timer or pacingTimer is pending.
+	queues             [bulkClassCount]flowcontrol.FairQueue[bulkFlow, *bulkCall]
+	timer, pacingTimer *eventloop.Timer
 	// The replies of scans and of history reads each have a fill ratio.
 	scanFillRatio, filteredFillRatio, changesFillRatio float64
 	statistics                                         BulkStatistics
@@ -169,12 +178,24 @@ func (c *bulkCall) setNode(node domain.NodeID) {
 func (c *bulkCall) open() {
 	c.window.statistics.WindowTimes.AddDuration(c.window.loop.GetTime() - c.queueTime)
 	c.addCharge(c.estimateReplyBytes())
+	c.takeTokens(c.chargedBytes)
 	c.send()
 }
 
 func (c *bulkCall) addCharge(byteCount int64) {
 	c.chargedBytes += byteCount
 	c.window.usedBytes[c.class] += byteCount
+}
+
+// takeTokens returns tokens if byteCount is negative.
+func (c *bulkCall) takeTokens(byteCount int64) {
+	switch buckets := &c.window.buckets; c.class {
+	case classPreferred:
+		buckets[classPreferred].Take(float64(byteCount))
+		buckets[classOrdinary].Take(float64(byteCount) * (1 - minOrdinaryShare))
+	case classOrdinary:
+		buckets[classOrdinary].Take(float64(byteCount))
+	}
 }
 
 // leaveQueue withdraws a call that has not been sent.
@@ -189,31 +210,57 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 	if c.chargedBytes == 0 {
 		return
 	}
+	replyBytes := 0
 	if reply != nil && reply.GetHeader().Status == wire.StatusOK {
+		replyBytes = wire.GetPageBytes(reply)
 		c.window.statistics.ReplyTimes.AddDuration(c.window.loop.GetTime() - c.sendTime)
-		c.window.statistics.ReplyBytes += uint64(wire.GetPageBytes(reply))
-		*c.fillRatio += fillRatioGain * (min(float64(wire.GetPageBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
+		c.window.statistics.ReplyBytes += uint64(replyBytes)
+		*c.fillRatio += fillRatioGain * (min(float64(replyBytes)/float64(c.maxBytes), 1) - *c.fillRatio)
 	}
 	c.window.openCounts[c.node]--
+	c.takeTokens(int64(replyBytes) - c.chargedBytes)
 	c.addCharge(-c.chargedBytes)
 	c.window.admitCalls()
 }
 
 func (w *bulkWindow) admitCalls() {
-	limit := int64(w.limit.GetLimit(w.loop.GetTime()))
-	usedBytes, isFull := int64(0), false
+	now, thresholds := w.loop.GetTime(), &w.loop.Tuning.Lists
+	limit, isPaced := int64(w.limit.GetLimit(now)), w.limit.IsDelayed(now, signalReads, thresholds.MinPacingDelay)
+	for class := range w.buckets {
+		if !isPaced {
+			w.buckets[class] = flowcontrol.TokenBucket{}
+		}
+		w.buckets[class].Capacity = thresholds.PacedRequestRate * pacingInterval.Seconds()
+		w.buckets[class].Refill(now, thresholds.PacedRequestRate)
+	}
+	usedBytes, isFull, awaitsTokens := int64(0), false, false
 	w.statistics.WindowBytes = limit
 	for class := range bulkClassCount {
 		queue, classLimit := &w.queues[class], limit-usedBytes
 		if class == classUrgent {
 			classLimit = max(limit, minUrgentBytes)
 		}
-		for queue.GetLength() > 0 && (w.usedBytes[class] == 0 || w.usedBytes[class]+queue.Peek().Value.estimateReplyBytes() <= classLimit) {
+		for queue.GetLength() > 0 {
+			if w.usedBytes[class] > 0 && w.usedBytes[class]+queue.Peek().Value.estimateReplyBytes() > classLimit {
+				isFull = true
+				break
+			}
+			if isPaced && w.buckets[class].GetDelay(thresholds.PacedRequestRate) > 0 {
+				awaitsTokens = true
+				break
+			}
 			queue.Pop().open()
 		}
-		usedBytes, isFull = usedBytes+w.usedBytes[class], isFull || queue.GetLength() > 0
+		usedBytes += w.usedBytes[class]
+	}
+	if awaitsTokens {
+		// Paced calls may still cause the delay, which a limit at its minimum would take for the baseline.
+		usedBytes = max(usedBytes, limit)
 	}
 	w.limit.RecordUsage(float64(usedBytes), isFull)
+	if awaitsTokens && !w.pacingTimer.IsPending() {
+		w.pacingTimer = w.loop.RunAfter(pacingInterval, w.admitCalls)
+	}
 	if isFull && !w.timer.IsPending() {
 		w.timer = w.loop.RunAfter(flowcontrol.AdjustmentInterval/2, w.admitCalls)
 	}

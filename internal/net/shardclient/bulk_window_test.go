@@ -104,6 +104,42 @@ func TestPagesYieldToReadsOnASaturatedLink(t *testing.T) {
 	require.Greater(t, utilization, 0.9)
 }
 
+func TestPagesArePacedWhileReadsAreDelayed(t *testing.T) {
+	s := startSharedLink(t)
+	s.GetExtraDelay, s.readDelay, s.MaxLatency = nil, 0, s.MinLatency
+	s.RunFor(time.Second)
+	const pacedPageRate = 400
+	s.gateway.Loop.Tuning.Lists.PacedRequestRate = pacedPageRate * pageBytes
+	s.startScanners(firstSpan, 8)
+	countPages := func() int {
+		s.RunFor(50 * time.Millisecond)
+		s.pageCount = 0
+		s.RunFor(250 * time.Millisecond)
+		return s.pageCount * 4
+	}
+	require.Greater(t, countPages(), 10*pacedPageRate)
+
+	// The window tolerates this delay, so the baseline stays.
+	s.readDelay = 2 * time.Millisecond
+	require.InEpsilon(t, pacedPageRate, countPages(), 0.1)
+
+	preferredCount := 0
+	for range 4 {
+		s.gateway.Run(func() {
+			s.gateway.Loop.StartTask(func(task *eventloop.Task) {
+				for ; ; preferredCount++ {
+					s.client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: 500, MaxBytes: pageBytes, HasPriority: true})
+				}
+			})
+		})
+	}
+	require.InEpsilon(t, minOrdinaryShare*pacedPageRate, countPages(), 0.2)
+	require.InEpsilon(t, 0.3*pacedPageRate, preferredCount, 0.2)
+
+	s.readDelay = 0
+	require.Greater(t, countPages(), 10*pacedPageRate)
+}
+
 func TestScanWithPriorityDoesNotWaitForTheWindow(t *testing.T) {
 	s := startSharedLink(t)
 	s.startScanners(firstSpan, 200)
