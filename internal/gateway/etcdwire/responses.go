@@ -89,6 +89,10 @@ func (r *RangeResponse) GetSize() int {
 		size += 2
 	}
 	for index := range r.KeyValues {
+		// The length of a value is in its first bytes, which are rarely in the processor's cache.
+		const prefetchDistance = 12
+		next := r.KeyValues[min(index+prefetchDistance, len(r.KeyValues)-1)].Value
+		cpucache.PrefetchSlice(next[:min(len(next), 1)])
 		size += GetKeyValueSize(&r.KeyValues[index])
 	}
 	return size

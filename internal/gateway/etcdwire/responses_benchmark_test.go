@@ -3,6 +3,7 @@ package etcdwire
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,10 +22,12 @@ func BenchmarkListedObject(b *testing.B) {
 		objects[index] = domain.KeyValue{Key: key, Value: payload.EncodeWithChecksum(key, value), ModRevision: 1 << 30, Version: 1}
 	}
 	var buffer []byte
+	var sizeTime time.Duration
 	for b.Loop() {
 		for page := range slices.Chunk(objects, pageSize) {
-			response := RangeResponse{KeyValues: page}
-			for size := response.GetSize(); size > 0; size -= len(buffer) {
+			response, startTime := RangeResponse{KeyValues: page}, time.Now()
+			size := response.GetSize()
+			for sizeTime += time.Since(startTime); size > 0; size -= len(buffer) {
 				var err error
 				buffer, err = response.AppendChunk(buffer[:0], chunkSize)
 				require.NoError(b, err)
@@ -32,4 +35,5 @@ func BenchmarkListedObject(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(objects)), "ns/object")
+	b.ReportMetric(float64(sizeTime)/float64(b.N*len(objects)), "size-ns/object")
 }

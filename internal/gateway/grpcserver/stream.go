@@ -25,7 +25,7 @@ type ChunkedMessage interface {
 
 // SplittableMessage is a Message whose encoding can stop at any byte. The worker encodes it directly
 // into frames, which saves a copy. A message that decompresses its values cannot stop within one. It
-// is a ChunkedMessage instead, whose excess bytes wait in the worker's pooled buffer.
+// is a ChunkedMessage instead, whose first chunk and excess bytes wait in a pooled buffer.
 type SplittableMessage interface {
 	Message
 	// AppendNext appends the next size bytes of the encoding.
