@@ -210,8 +210,11 @@ func (c *connection) writeLocked(frames []byte, isOwned bool) {
 		}
 		return
 	}
-	if !isOwned || len(frames) < cap(frames)/2 {
-		frames = slices.Clone(frames)
+	if source := frames; !isOwned || len(frames) < cap(frames)/2 {
+		// A larger buffer leaves the pool, or most pages would need this copy.
+		if frames = slices.Clone(source); isOwned && cap(source) <= 2*maxRetainedBufferSize {
+			recycleBuffer(source)
+		}
 	}
 	c.backlog = append(c.backlog, frames)
 	c.addQueueSize(len(frames))
