@@ -65,10 +65,10 @@ Most of the gain is the decoder's. That of the scan is within the noise there.
 
 ## Not tried
 
+[page-path.md](page-path.md) has the later changes.
+
 | Option | Estimated gain, µs |
 |---|---|
 | The replica writes values to the socket from its cache, without the copy on its event loop. A stalled peer would retain cache slabs. | 0.2 |
-| The gateway decompresses into the connection's write buffer instead of the transfer's | 0.15 |
-| Smaller blocks in blob files: a value that misses the cache reads and verifies 8 KiB | 0.2 |
 | Pooled frame buffers. Responses and prefetched pages alias them, so they need reference counts. | Up to 0.4 |
 | An ordered index in the value cache, so that a page needs no Pebble iterator | 1.5 |
