@@ -59,11 +59,16 @@ func (t *topic) requestTurn() {
 	}
 }
 
+// isAheadOfWatchers reports whether the topic has stopped reading until its clients or their pace take more events.
+func (t *topic) isAheadOfWatchers() bool {
+	_, highest, hasWatcher := t.findWatcherOffsets()
+	return !hasWatcher || t.Log.EndOffset-highest > min(t.hub.options.BufferBytes/unsentBufferShare, maxUnsentBytes)
+}
+
 // startReads starts all reads without which the log cannot grow, or else one read ahead. It reports whether there was any.
 func (t *topic) startReads(scheduler *readScheduler) bool {
-	h, previousCount := t.hub, t.readCount
-	_, highest, hasWatcher := t.findWatcherOffsets()
-	if !hasWatcher || len(t.sources) == 0 || t.Log.EndOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
+	previousCount := t.readCount
+	if len(t.sources) == 0 || t.isAheadOfWatchers() {
 		return false
 	}
 	if t.isSuspended() && !t.hasGaps() {

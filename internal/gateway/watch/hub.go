@@ -301,7 +301,7 @@ func (h *Hub) mergeChangedTopics() {
 		t.limitSize()
 		t.awaitSources()
 		t.prefetchBounds()
-		if t.replay.hasReservation && !t.isBehind() {
+		if t.replay.hasReservation && t.hasStoppedReading() {
 			h.orderReplays()
 		}
 	}

@@ -98,9 +98,14 @@ func (t *topic) setPostponed(isPostponed bool) {
 	t.replay.isPostponed = isPostponed
 }
 
+// hasStoppedReading reports whether a reservation of the topic would leave its shards idle.
+func (t *topic) hasStoppedReading() bool {
+	return !t.isBehind() || (t.readCount == 0 && t.isAheadOfWatchers())
+}
+
 // reserveShards reports whether it has added a shard to reservations. A topic that waits for its clients reserves none.
 func (t *topic) reserveShards(reservations map[domain.ShardID]domain.Revision, now time.Duration) (hasReservation bool) {
-	if now-t.replay.lastLiveTime >= maintenanceInterval && !t.hasLiveWatcher() {
+	if t.hasStoppedReading() || (now-t.replay.lastLiveTime >= maintenanceInterval && !t.hasLiveWatcher()) {
 		return false
 	}
 	isAdvancing := now-t.replay.progress.time < reservationStallTimeout

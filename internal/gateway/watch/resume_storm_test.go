@@ -206,3 +206,34 @@ func TestLongReplayOfADeadShardReservesNoOtherShard(t *testing.T) {
 	m.writeFor(16 * time.Second)
 	require.Equal(t, 1, m.countCurrentWatches(c))
 }
+
+// The shard could read all replays in 2 s, and the slow clients need 15 s.
+func TestReplaysOfSlowClientsLeaveTheShardToTheNextOne(t *testing.T) {
+	const slowCount, eventCount = 16, 4000
+	m := newModel(t, 1, Options{BufferBytes: 128 << 20, CatchUpBytesPerSecond: 1 << 40})
+	m.value, m.eventReadTime = make([]byte, 8<<10), 2*time.Second/(slowCount*eventCount)
+	for index := range (slowCount + 1) * eventCount {
+		m.commit(false, getNamespacePrefix(100+index%(slowCount+1))+"a")
+	}
+	m.knownRevision = m.revision
+	var slowWatches []*clientWatch
+	for index := range slowCount {
+		slow := m.openClient()
+		slow.setPaused(true)
+		m.gateway.Run(func() {
+			m.gateway.Loop.RunEvery(100*time.Millisecond, func() {
+				size := min(slow.unreadBytes, int64(eventCount*len(m.value)/150))
+				slow.unreadBytes -= size
+				slow.stream.Acknowledge(size)
+			})
+		})
+		slowWatches = append(slowWatches, slow.create(Request{Span: getNamespaceSpan(100 + index), StartRevision: 1}))
+	}
+	m.RunFor(time.Second)
+	w := m.openClient().create(Request{Span: getNamespaceSpan(100 + slowCount), StartRevision: 1})
+	m.RunFor(3 * time.Second)
+	require.Equal(t, eventCount, w.eventCount)
+	for index, slow := range slowWatches {
+		require.Greater(t, slow.eventCount, eventCount*4/15, "events of slow watch %d after 4 s", index)
+	}
+}
