@@ -249,3 +249,28 @@ A model reviewer read every changed or deleted test, harness, simulation fault a
 The new tests of `continuous`, `objectstore` and six packages of `apiserver/` ran repeatedly with `-race` on three overloaded cores. Only `TestStopEndsBetweenConsecutiveRangeDeletions` failed, in 3 of 43 runs.
 The cause was in the product: the verifier skipped a restorable segment that another had already followed, so the stop waited for the end of the next range delete.
 With the fix (ca6f4455), 81 of 81 runs pass.
+
+## Changes since 238801ee
+
+A model reviewer, which wrote none of them, read the changed tests up to e6076217. It wrote the repairs below, and nobody else has checked those.
+
+### Less strict
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestOverloadOfAllReplicasRepeatsFewReads` (6c068719) | The limit of one seed became a limit on the sum of four. That accepted a build which the old test refused, and the failure was no noise: the mean of eight seeds had risen from 0.44 to 0.47. | Restored as it was. The system is fixed: [N761](bugs/N761-overload-passes-reads-to-a-busy-leader.md). |
+| The oracle's `checkPage` | It accepted any short page with a hint, also from a stream or an idle gateway. | Tightened: only a response that is no stream, and has taken until the earlier of its two deadlines. 120 seeds pass. |
+| `TestReplaysOfManyPartsWaitForMemory`, `TestPausedReplaysOfManyPartsDelayNoOtherWatch` | Their text was unchanged, but their replays now combine before the first check. A mutant that defers no topic passed both, and failed both on 238801ee. | They also check the bound after each new watch, and fail on that mutant. |
+| `TestTopicsThatAwaitADeadShardReleaseTheirSources` | For the same reason, it passed without `deferStalledTopics`. | It stays. `TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources` has replays that cannot combine, and fails on that mutant. |
+
+The other tests of the watch package were not run on mutants, so shared passes may have emptied more of them.
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `TestUnreadReplaysOfManyPartsReleaseTheirSources` | Its six replays start one after another within the same second, or they would share a pass. It still requires that they reach the limit, has the same checks, and fails without `deferStalledTopics`. |
+| `TestFewListsWaitForAShardThatIsDown` | It follows the product: exactly one list waits instead of exactly eight. `TestPinnedReadsOfADeadShardCountAsPointRequests` keeps the eight for single keys. |
+| `TestConcurrentHintedListsFinishInOrder`, `TestWatchesFromDifferentRevisionsCatchUp`, `TestWatchOfManyPartsDoesNotWaitForOtherReplays` | Former expected failures, with the same workloads and limits. The new delays of the synthetic store are zero in the first. |
+| `TestListsOfADeadShardHoldAboutAsManySeatsAsPointRequests` | A former expected failure. Stricter: exactly ten seats instead of at most ten. |
+| The fixture of `alteration_test.go`; the server of `workload`; `TestFormats` of `wire` | The same two versions; a new option that is off in the old tests; an exemption only for `PageState`, which is not encoded. |

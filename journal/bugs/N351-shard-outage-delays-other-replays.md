@@ -13,4 +13,4 @@
 - **Still open:** many distinct stalled ranges reach the limit with the topics that each keeps. Other ranges then get one replay at a time, and all their events.
   `TestKnownIssueDistinctStalledSpansDeferTheReplaysOfAnother` shows it with three ranges and a small buffer. No fix was tried:
   the topics that a range keeps are what notices the return of its shard.
-- **Tests:** `TestTopicsThatAwaitADeadShardReleaseTheirSources` and `TestUnreadReplaysOfManyPartsReleaseTheirSources` fail without the fix.
+- **Tests:** `TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources` and `TestUnreadReplaysOfManyPartsReleaseTheirSources` fail without the fix.

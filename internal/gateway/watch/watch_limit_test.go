@@ -74,6 +74,7 @@ func (m *model) resumeInDescendingOrder(revisions []domain.Revision, isPaused bo
 		c := m.openClient()
 		c.isPaused = isPaused
 		c.create(Request{Span: typeSpan, StartRevision: revision})
+		m.requireBoundedSources() // The replays combine within milliseconds.
 		clients = append(clients, c)
 	}
 	return clients
@@ -298,6 +299,32 @@ func TestTopicsThatAwaitADeadShardReleaseTheirSources(t *testing.T) {
 			requireAllEvents(stalled)
 		})
 	}
+}
+
+// The lags differ by more than maxLagRatio, so the six replays share no pass, and reach the limit.
+func TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources(t *testing.T) {
+	m, revisions := newModelWithManyParts(t)
+	const deadShard = modelShardCount + 1
+	m.startShard(deadShard)
+	m.moveNamespace(9, deadShard, 0)
+	var starts []domain.Revision
+	for distance := domain.Revision(10_000_000); len(starts) < 6; distance /= 2 * maxLagRatio {
+		starts = append(starts, m.put(1))
+		m.revision += distance
+	}
+	m.put(1)
+	m.RunFor(settleTime)
+	m.shards[deadShard].isDown = true
+	stalled := m.resumeInDescendingOrder(starts, false)
+	m.runWithBoundedSources(time.Second)
+	require.True(t, m.hub.admission.lacksSourceMemory(typeSpan))
+	m.runWithBoundedSources(2 * stalledTopicTimeout)
+
+	require.NoError(t, m.checkConcurrentReplays(revisions[:5]))
+
+	m.shards[deadShard].isDown = false
+	m.runWithBoundedSources(10 * time.Second)
+	requireAllEvents(stalled)
 }
 
 // Six replays reach the limit without a deferred one.
