@@ -28,3 +28,7 @@ It found no wrong answer, and no lost or repeated event. [replaced-tests.md](rep
 | Values decompressed into frames (1c06491a) | No fault. The first chunk still goes through the transfer's buffer, so no header is encoded twice. |
 | The scrub yields to scans (80021238) | Only timing. It keeps a quarter of its rate. |
 | Reused buffers for missed values (3825a812), varints (eab9d3d1) | No fault. `Get` copies or caches the value before the buffer returns to its pool. The encoding is the same. |
+| The history takes the cache's free capacity (34cd8a78) | No fault. Its test of the idle size now fills the cache first, as the new rule requires. A namespace's replay scans every record of its interval, which may now be millions. Not measured. |
+| The cache of attributes (b6898b9e, 1f468be1) | No fault. Two values would need one revision and one CRC-32C to be confused. An altered value caches "unknown", which passes every hint. The cache takes up to a quarter of the budget for previous values. |
+| Pacing of pages (1898de60) | Only timing. A call that lacks tokens always has a timer, and urgent calls take none. A lasting delay of 1 to 3 ms from another cause holds a gateway at the paced rate until its bulk work pauses. |
+| Starts by the number of active lists (b9e94f34) | **During a backlog, eight unread streams delayed every other long list by 45 s** (N762). Its tests follow the new rule, and the list of another client keeps its limit of 1.5 s. |

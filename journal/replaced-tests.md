@@ -252,7 +252,7 @@ With the fix (ca6f4455), 81 of 81 runs pass.
 
 ## Changes since 238801ee
 
-A model reviewer, which wrote none of them, read the changed tests up to e6076217. It wrote the repairs below, and nobody else has checked those.
+A model reviewer, which wrote none of them, read the changed tests up to 42cd92dc. It wrote the repairs below, and nobody else has checked those.
 
 ### Less strict
 
@@ -274,3 +274,4 @@ The other tests of the watch package were not run on mutants, so shared passes m
 | `TestConcurrentHintedListsFinishInOrder`, `TestWatchesFromDifferentRevisionsCatchUp`, `TestWatchOfManyPartsDoesNotWaitForOtherReplays` | Former expected failures, with the same workloads and limits. The new delays of the synthetic store are zero in the first. |
 | `TestListsOfADeadShardHoldAboutAsManySeatsAsPointRequests` | A former expected failure. Stricter: exactly ten seats instead of at most ten. |
 | The fixture of `alteration_test.go`; the server of `workload`; `TestFormats` of `wire` | The same two versions; a new option that is off in the old tests; an exemption only for `PageState`, which is not encoded. |
+| `TestLongListsWaitForOthersAndThenTakeANewSnapshot`, `TestHistoryOfAFullCacheGrowsOnlyForItsReaders` | They follow the product, and are no fault tests. A list with priority may now wait `rankingDelay`, and the history has its former limits only in a full cache. |
