@@ -42,6 +42,7 @@ It also doubled the misses of a store that nearly fits (8.3% of the benchmark's 
 
 Now a slab is dropped once 1/16 of the cache has been added since it was written, or since a scan or a replay named a revision in or below it.
 The limit is a quarter. That is an estimated 15 to 25 s without readers, and 60 to 100 s with them.
+Since [a later change](hinted-replay-cost.md), both limits apply only to a full cache.
 A replay that starts too early reads from Pebble until it reaches the history, which stops shrinking meanwhile.
 In the first form of this rule, reaching the limit dropped the marked slab and then all unmarked ones. The next slab now inherits the mark.
 
