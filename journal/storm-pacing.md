@@ -56,7 +56,7 @@ Single storms at full size, in their order, two and three on one cluster. The hi
 | Yes, with `SCHED_IDLE` | New | 2.7 | 39; 100 | 138 | 17; 110 | 49; 400 |
 
 The disk filled during the last run, which refused 12,859 writes. The unpaced runs lost more cores to the host, so the pacing's gain is probably below the table's.
-The start rule **did not shorten the storm.** It cut the replayed events from about 2.9M to 1.7M, and the median delay from a write to its watcher from 3,000 to 69 ms. Its remainder is the limit of 45 s for a first page:
+The start rule **did not shorten the storm.** It cut the replayed events from 3.1M to 1.7M, and the median delay from a write to its watcher from 3,000 to 69 ms. Its remainder is the limit of 45 s for a first page:
 the lists that have not started by then start together, and share the rest of the storm.
 
 ## What failed
