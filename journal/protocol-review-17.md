@@ -31,5 +31,5 @@ It found no wrong answer, and no lost or repeated event. [replaced-tests.md](rep
 | The history takes the cache's free capacity (34cd8a78) | No fault. Its test of the idle size now fills the cache first, as the new rule requires. A namespace's replay scans every record of its interval, which may now be millions. Not measured. |
 | The cache of attributes (b6898b9e, 1f468be1) | No fault. Two values would need one revision and one CRC-32C to be confused. An altered value caches "unknown", which passes every hint. The cache takes up to a quarter of the budget for previous values. |
 | Pacing of pages (1898de60) | Only timing. A call that lacks tokens always has a timer, and urgent calls take none. A lasting delay of 1 to 3 ms from another cause holds a gateway at the paced rate until its bulk work pauses. |
-| Starts by the number of active lists (b9e94f34) | **During a backlog, eight unread streams delayed every other long list by 45 s** (N769). Its tests follow the new rule, and the list of another client keeps its limit of 1.5 s. |
+| Starts by the number of active lists (b9e94f34) | **During a backlog, eight unread streams delayed every other long list by 45 s** ([N769](bugs/N769-unread-streams-hold-the-start-queue.md)). Its tests follow the new rule, and the list of another client keeps its limit of 1.5 s. |
 | A replay releases its shards when it stops reading (7deb9eab) | Only timing. The same call clears `hasReservation`, so `orderReplays` runs once for each pause. |

@@ -111,21 +111,27 @@ func (q *startQueue) canStartAtOnce(l *List) bool {
 func (q *startQueue) countActiveLists() (ordinaryCount, priorityCount int) {
 	ordinaryCount, priorityCount = q.cursors.countActiveLists()
 	for _, l := range q.started {
-		if l.hasPriority {
+		switch {
+		case l.isBlocked():
+		case l.hasPriority:
 			priorityCount++
-		} else {
+		default:
 			ordinaryCount++
 		}
 	}
 	return ordinaryCount, priorityCount
 }
 
-// hasFreeTurn ignores the lists that wait for their client, their client's memory or a failed shard.
-func (q *startQueue) hasFreeTurn() bool {
-	now, freeCount := q.admission.loop.GetTime(), max(q.admission.options.ScanConcurrency/2, 1)
+// isBlocked reports whether the list waits for its client, its client's memory or a failed shard. It then delays no other.
+func (l *List) isBlocked() bool {
 	lacksMemory := func(p *permit) bool { return p.item.IsQueued() && !p.hasMemory() }
+	return l.isWindowFull() || l.account.awaitsUnresponsiveShard(l.gateway.loop.GetTime()) || slices.ContainsFunc(l.account.permits, lacksMemory)
+}
+
+func (q *startQueue) hasFreeTurn() bool {
+	freeCount := max(q.admission.options.ScanConcurrency/2, 1)
 	for _, l := range q.started {
-		if l.isFiltered() && !l.isWindowFull() && !l.account.awaitsUnresponsiveShard(now) && !slices.ContainsFunc(l.account.permits, lacksMemory) {
+		if l.isFiltered() && !l.isBlocked() {
 			freeCount--
 		}
 	}

@@ -57,3 +57,15 @@ func TestLongListsStartDespiteALastingBacklog(t *testing.T) {
 	}
 	s.requireIdle()
 }
+
+func TestUnreadStreamsDelayNoLongListDuringABacklog(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	// No list has priority.
+	s.gateway.cursors.longestCount, s.gateway.cursors.longestTime = 1<<30, time.Hour
+	for client := range ClientID(maxActiveCount) {
+		s.startList(ListRequest{Client: 10 + client, Span: podsSpan, IsStream: true}, neverRead)
+	}
+	s.RunFor(5 * time.Second)
+	s.hasBulkBacklog = true
+	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), time.Second)
+}
