@@ -203,3 +203,49 @@ Coordinators of 2 cores carry the load too, but each page waits for the sequence
 
 The three watches of all pods are still on one gateway. They are numbers 0, 60 and 120 of the plan, and six generators take the watches in rotation.
 That stays, because spreading them would shorten the storm without a change in kshard.
+
+### The result, on 1898de60
+
+**No: the last watch was current after 115 s.** The other five gateways ended within 78 s. No request failed, and the joint check of 75M records found no violation.
+This is one run on other machines than the earlier ones, so it is no controlled comparison. It took 20 core-hours.
+
+The fleet was six gateway machines of 8 cores with the generators, six coordinators of 4 and 12 storage machines of 4, with TLS and default settings. They were VMs on shared hosts, whose speeds differ, and their traffic passed through forwarders on their own cores.
+**The hosts withheld 8.0 of the 120 cores during the storm:** 1.7 from one storage machine, 1.1 from gateway 2 and 1.0 from a coordinator. The most from one machine in 5 s was 2.4.
+The machines of gateways 1 and 5 lost up to 3.7 and 4.1 cores in the fill, so I replaced them before the load. The shares and limits are counted as in [time-breakdown.md](time-breakdown.md#method), except for the storm's limit.
+
+| Phase | Took | Limit | Half; 90%; last | Role: computing, sending, clients, disk, waiting, in % | Waits, mean ms | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill of 12M objects | 113 s | 24 s | Generators: 80; 113; 113 s | Storage 15, 27, 0, 1, 57. Gateways 5, 5, 8, 0, 82. | Commit 9.4, queue 4.9, sequencer 3.9 | Slower machines: the two that were then replaced |
+| A read at the reference load | p50 10 ms | 2 ms | p99 42 ms | Gateways 9, 11, 22, 0, 58. Coordinators 3, 19, 0, 0, 78. | Sequencer 4.6, beside it the replica 3.4; queue 1.3 | A slower machine: gateway 2 lost 1.4 cores, and its batches took 13 ms instead of 4 to 6 |
+| A write | p50 22 ms | 7 ms | p99 74 ms | Storage 10, 20, 0, 1, 69 | Queue 7.1, commit 5.7, sequencer 4.1 | Not isolated. Events, leases and pods had a higher p99 than the other types. |
+| Storm | **115 s** | 75 s | Watches: 0.2; 22; 115 s. Generators: 53; 115; 115 s. | Gateways 17, 23, 23, 0, 38. Storage 17, 26, 0, 1, 57. | A long list: start 10,400. A scan: **admission 126, window 37**, replica 17, read 1.2. | More work: gateway 0 received 24.6 of the 82 GB, at a paced rate. Its three lists of all pods took 108 s, and their replays 7. |
+| A read in the storm's first 32 s | p50 21 ms | 2 ms | p99 69 ms | As in the storm | **Queue 9.4**, replica 8.0, beside it the sequencer 7.5 | Not isolated |
+| A write in those 32 s | p50 34 ms | 7 ms | p99 120 ms | As in the storm | Commit 8.2, queue 6.8, sequencer 4.4 | Not isolated |
+
+**The earlier limit of 47 s was too low.** It counted only the three lists of all pods, but gateway 0 also serves its share of the other lists: 18.6M objects in all. Its 24.6 GB need 75 s at 330 MB/s, so the storm took 1.5 times its limit.
+That link rate is from the earlier fleet. In this run, the best seconds of three gateways had 350 to 360 MB/s.
+
+Each gateway's metrics were also sampled every second. The rows cover the storm until that gateway's last watch, and the stages are means.
+
+| Gateway | End, s | Pages and history, GB | MB/s: mean; best second | Start, s | Admission, ms | Window, ms | Replica, ms | Median window, MiB | Cores of 8: idle; withheld |
+|---|---|---|---|---|---|---|---|---|---|
+| 0 | 115 | 24.6 | 214; 300 | 25 | 124 | 23 | 17 | 815 | 2.5; 0.3 |
+| 1 | 78 | 16.0 | 205; 351 | 21 | 163 | 33 | 17 | 1,012 | 2.8; 0.4 |
+| 2 | 67 | 10.2 | 152; 241 | 23 | 240 | 79 | 25 | 4 | 1.6; 1.0 |
+| 3 | 53 | 12.7 | 239; 314 | 23 | 48 | 17 | 15 | 7 | 2.5; 0.1 |
+| 4 | 36 | 9.1 | 253; 348 | 14 | 92 | 17 | 14 | 1,024 | 3.2; 0.0 |
+| 5 | 51 | 9.2 | 180; 358 | 22 | 161 | 37 | 16 | 3 | 2.4; 0.1 |
+
+### What stands in the way
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| One gateway fetches the same pods three times | 90 s needs a mean of 273 MB/s on gateway 0, which is 83% of its link. Two of the three lists are 10.4 of its 24.6 GB. | Share the scans of one range in a gateway. The remaining 14.2 GB would take 66 s at the measured rate, less than gateway 1's 78. |
+| [The pacing](storm-pacing.md) holds pages back beside idle cores | In 73 s with queued scans, gateway 0's window was at least 64 MiB, which its at most 27 scans of 1 MiB cannot fill. Yet a call waited 24 ms for it, and the gateway received 230 MB/s with 2.4 idle cores. Gateways 1 and 4 had 203 and 262 MB/s in such seconds. | Pace at a rate that follows the link, instead of a fixed one. At its best second's rate throughout, gateway 0 would still need 82 s. |
+| The window stops bounding the replies while calls are paced | It grew from 4 MiB to its maximum of 1 GiB on five gateways. The probable cause is that a paced window counts as fully used, and may grow to twice its use. | Keep it from growing while calls wait for tokens |
+
+No counter records the paced time, so the second row is an inference from the window's size. Where the window was small, as mostly on gateways 2, 3 and 5, its wait and the pacing's cannot be separated.
+There was no run without pacing, so its gain for reads on these machines is unknown.
+
+**The start queue did not limit the throughput.** Gateway 0 had queued scans in 102 of its 115 s, and the lists of all pods had their first page after 0.3 s.
+It did set the order: 59 lists waited for its limit of 45 s, and then shared their gateways with the longest lists.
