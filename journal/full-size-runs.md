@@ -242,7 +242,7 @@ Each gateway's metrics were also sampled every second. The rows cover the storm 
 |---|---|---|
 | One gateway fetches the same pods three times | 90 s needs a mean of 273 MB/s on gateway 0, which is 83% of its link. Two of the three lists are 10.4 of its 24.6 GB. | Share the scans of one range in a gateway. The remaining 14.2 GB would take 66 s at the measured rate, less than gateway 1's 78. |
 | [The pacing](storm-pacing.md) holds pages back beside idle cores | In 73 s with queued scans, gateway 0's window was at least 64 MiB, which its at most 27 scans of 1 MiB cannot fill. Yet a call waited 24 ms for it, and the gateway received 230 MB/s with 2.4 idle cores. Gateways 1 and 4 had 203 and 262 MB/s in such seconds. | Pace at a rate that follows the link, instead of a fixed one. At its best second's rate throughout, gateway 0 would still need 82 s. |
-| The window stops bounding the replies while calls are paced | It grew from 4 MiB to its maximum of 1 GiB on five gateways. The probable cause is that a paced window counts as fully used, and may grow to twice its use. | Keep it from growing while calls wait for tokens |
+| The window stops bounding the replies while calls are paced | It grew from 4 MiB to its maximum of 1 GiB on five gateways. The probable cause is that a paced window counts as fully used, and may grow to twice its use. | [Fixed](bugs/N770-paced-calls-grow-the-bulk-window.md) after this run |
 
 No counter records the paced time, so the second row is an inference from the window's size. Where the window was small, as mostly on gateways 2, 3 and 5, its wait and the pacing's cannot be separated.
 There was no run without pacing, so its gain for reads on these machines is unknown.

@@ -255,7 +255,7 @@ func (w *bulkWindow) admitCalls() {
 	}
 	if awaitsTokens {
 		// Paced calls may still cause the delay, which a limit at its minimum would take for the baseline.
-		usedBytes = max(usedBytes, limit)
+		usedBytes = max(usedBytes, int64(bulkLimitOptions.Min)+1)
 	}
 	w.limit.RecordUsage(float64(usedBytes), isFull)
 	if awaitsTokens && !w.pacingTimer.IsPending() {

@@ -136,6 +136,10 @@ func TestPagesArePacedWhileReadsAreDelayed(t *testing.T) {
 	require.InEpsilon(t, minOrdinaryShare*pacedPageRate, countPages(), 0.2)
 	require.InEpsilon(t, 0.3*pacedPageRate, preferredCount, 0.2)
 
+	s.RunFor(2 * time.Second)
+	require.InEpsilon(t, minOrdinaryShare*pacedPageRate, countPages(), 0.2)
+	require.LessOrEqual(t, float64(s.client.GetBulkStatistics().WindowBytes), bulkLimitOptions.Resting, "paced calls need no larger window")
+
 	s.readDelay = 0
 	require.Greater(t, countPages(), 10*pacedPageRate)
 }
