@@ -42,6 +42,11 @@ type replayState struct {
 	lastLiveTime time.Duration
 	// No watcher at or above joinLimit waits for the topic: those there have proved to be faster than its own.
 	joinLimit domain.Revision
+	// The replay from any revision through longThrough is long, unless isProbing holds. See probeWaitingWatchers.
+	longThrough domain.Revision
+	isProbe     bool
+	// probedBytes was readBytes when the watchers of a probe last returned.
+	probedBytes int64
 }
 
 func newReplayState(queueTime time.Duration) replayState {

@@ -183,6 +183,31 @@ func TestSeriesOfOldWatchesStarvesNoReplay(t *testing.T) {
 	require.Equal(t, 1, m.countCurrentWatches(c))
 }
 
+// The writes of another span make the lags similar in revisions, although the recent watches need few events.
+func TestWatchesWithLittleHistoryDoNotWaitForAnOldPass(t *testing.T) {
+	const recentCount = 20
+	m := newResumeModel(t, 1, 12, 3*time.Minute)
+	m.gateway.Loop.Tuning.Watches.LongReplayBytes = 512 << 10
+	span, bulkCount := m.spans[0], len(m.events)
+	for range recentCount {
+		m.writeFor(time.Second / resumeWriteRate)
+	}
+	m.spans = []keyspace.Span{getNamespaceSpan(101)}
+	m.writeFor(time.Minute)
+	m.knownRevision = m.revision
+	old, recent := m.openClient(), m.openClient()
+	for index := 0; index < bulkCount*2/3; index += bulkCount / recentCount {
+		old.create(Request{Span: span, StartRevision: m.events[index].Current.ModRevision, Hint: newNodeHint(0)})
+	}
+	m.RunFor(time.Second)
+	for _, event := range m.events[bulkCount:][:recentCount] {
+		recent.create(Request{Span: span, StartRevision: event.Current.ModRevision})
+	}
+	m.RunFor(7 * time.Second)
+	recent.requireComplete()
+	require.Less(t, m.readEventCount, bulkCount*2/3)
+}
+
 // The first span is written faster than the shard reads its history.
 func TestReplayThatCannotCatchUpYieldsItsShard(t *testing.T) {
 	m := newResumeModel(t, 2, 2, 5*time.Second)

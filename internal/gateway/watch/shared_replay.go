@@ -17,6 +17,9 @@ import (
 // thus read at most 1 + 1/(maxLagRatio-1) times the history of the longest.
 const maxLagRatio = 8
 
+// A pass reads probeCostRatio times LongReplayBytes before its first probe, and after each that has proved long.
+const probeCostRatio = 32
+
 // awaitsPass reports whether the watcher waits for the replay of events that precede its position.
 func (w *watcher) awaitsPass() bool {
 	return w.hasJoinedPass && w.position > w.topic.Log.Through && w.topic.lastCurrentTime == 0
@@ -72,9 +75,7 @@ func (t *topic) splitPass(now time.Duration) {
 	if t.lastCurrentTime > 0 || t.isCurrent() || now-t.replay.lastLiveTime < maintenanceInterval || t.hasLiveWatcher() {
 		return
 	}
-	waiting := slices.DeleteFunc(slices.Clone(t.watchers), func(w *watcher) bool { return !w.awaitsPass() })
-	slices.SortStableFunc(waiting, func(a, b *watcher) int { return cmp.Compare(a.position, b.position) })
-	for index, w := range waiting {
+	for index, w := range t.listWaitingWatchers(t.Log.Through) {
 		if index > 0 {
 			w.moveToReplay()
 			continue
@@ -83,6 +84,45 @@ func (t *topic) splitPass(now time.Duration) {
 		t.replay.joinLimit = min(t.replay.joinLimit, w.position)
 		w.moveToPass(t.hub.openTopic(t.span, w.position), false)
 	}
+}
+
+// isProbing reports whether the topic was opened by probeWaitingWatchers, and may still prove to be a short replay.
+func (t *topic) isProbing() bool {
+	return t.replay.isProbe && t.replay.readBytes < t.hub.loop.Tuning.Watches.LongReplayBytes && t.isPass()
+}
+
+// probeWaitingWatchers releases the watchers that need little history, which their lag in revisions does not show. The later half of those
+// above longThrough get a replay of their own, and return if that proves long. This binary search has one probe open for each span.
+func (t *topic) probeWaitingWatchers() {
+	h := t.hub
+	if t.lastCurrentTime > 0 || t.replay.readBytes-t.replay.probedBytes < probeCostRatio*h.loop.Tuning.Watches.LongReplayBytes {
+		return
+	}
+	waiting := t.listWaitingWatchers(t.replay.longThrough)
+	if len(waiting) == 0 || !t.isPass() || slices.ContainsFunc(h.topicsBySpan[t.span], (*topic).isProbing) || h.admission.lacksSourceMemory(t.span) {
+		return
+	}
+	position := waiting[len(waiting)/2].position
+	probe := h.openTopic(t.span, position)
+	if len(probe.watchers) == 0 {
+		probe.replay.isProbe, probe.replay.longThrough = true, position
+	}
+	for _, w := range waiting {
+		if w.position >= position {
+			w.moveToPass(probe, w.position > position)
+		}
+	}
+}
+
+// listWaitingWatchers returns the watchers above after that await the topic, by position.
+func (t *topic) listWaitingWatchers(after domain.Revision) (waiting []*watcher) {
+	for _, w := range t.watchers {
+		if w.position > after && w.awaitsPass() {
+			waiting = append(waiting, w)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *watcher) int { return cmp.Compare(a.position, b.position) })
+	return waiting
 }
 
 // scheduleCombination runs combinePasses before new topics have read much. The delay bounds its share of the loop's time.
@@ -109,13 +149,18 @@ func (h *Hub) combinePasses(siblings []*topic) {
 	for _, t := range candidates {
 		// The pace of a busy span lets a watcher without a hint make up no delay, so that waits only if reads are scarce.
 		isPaceBinding := t.writes.rate > float64(h.options.CatchUpBytesPerSecond) && !slices.ContainsFunc(t.sources, (*source).hasContention)
+		isExempt := t == exempt || t.isProbing()
 		t.visitWatchers(func(w *watcher) {
-			if t == exempt || w.state != stateLive || (w.filter == nil && isPaceBinding) {
+			if isExempt || w.state != stateLive || (w.filter == nil && isPaceBinding) {
 				return
 			}
 			if pass := selectTopic(passes[max(len(passes)-maxSearchedTopics, 0):], func(pass *topic) bool {
 				return pass.shouldAwait(w.getPosition()) && pass.Log.Through+1 >= w.reportedCompactRevision
 			}); pass != nil {
+				pass.replay.longThrough = max(pass.replay.longThrough, t.replay.longThrough)
+				if t.replay.isProbe {
+					pass.replay.probedBytes = pass.replay.readBytes
+				}
 				w.moveToPass(pass, true)
 			}
 		})

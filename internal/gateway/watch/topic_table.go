@@ -128,6 +128,8 @@ func (h *Hub) closeUnusedTopics() {
 	for _, t := range h.topics {
 		if isUnused(t) {
 			t.releaseMemory()
+		} else {
+			t.probeWaitingWatchers()
 		}
 	}
 	h.topics = slices.DeleteFunc(h.topics, isUnused)
