@@ -40,9 +40,10 @@ func (l *List) getDeletionTimeout() time.Duration {
 }
 
 // waitForDeletions returns nil once the view shows no unfinished deletion that may hide the snapshot. That is necessary
-// because a recovered shard may lack its fence. The list holds no memory and no scan slot meanwhile.
+// because a recovered shard may lack its fence. The list holds no memory, scan slot or turn meanwhile.
 func (r *listReader) waitForDeletions(task *eventloop.Task) error {
 	for !r.isPinned() && r.gateway.getState().IsDeletingSpan(r.request.Span, r.snapshot) {
+		r.gateway.starts.releaseTurn(r.List)
 		if r.isSpeculative() || !r.gateway.viewChanges.Wait(task, r.getDeletionTimeout()) {
 			return ErrDeletionPending
 		}
@@ -56,6 +57,7 @@ func (l *List) replaceHiddenSnapshot(task *eventloop.Task) error {
 		return ErrDeletionPending
 	}
 	l.account.releaseBuffered()
+	l.gateway.starts.releaseTurn(l)
 	task.Sleep(time.Duration(task.Loop.Random.Int64N(int64(maxRestartDelay))))
 	return errRestart
 }

@@ -173,3 +173,23 @@ func TestListWithSeveralSpansOnADeadShardWaits(t *testing.T) {
 	s.RunFor(2 * refreshInterval)
 	require.False(t, call.isDone)
 }
+
+func TestFilteredListsThatWaitForADeletionHoldNoTurn(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, make([]byte, 10<<10))
+	var calls []*listCall
+	for client := range ClientID(8) {
+		calls = append(calls, s.startList(ListRequest{Client: client, Span: getNamespaceSpan(0), Hint: newIntervalHint(1000)}, 0))
+	}
+	for len(s.gateway.starts.started) < 4 {
+		require.False(t, calls[0].isDone)
+		s.RunFor(100 * time.Microsecond)
+	}
+	s.deletingShard = 1
+	require.Less(t, s.measureList(ListRequest{Client: 8, Span: getNamespaceSpan(3), Hint: newIntervalHint(1000)}), time.Second)
+	s.deletingShard = 0
+	s.waitForLists(calls...)
+	for _, call := range calls {
+		require.NoError(t, call.err)
+	}
+	s.requireIdle()
+}

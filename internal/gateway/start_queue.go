@@ -145,10 +145,10 @@ func (q *startQueue) startList(l *List) {
 	l.hasStarted = true
 }
 
-// releaseTurn does nothing unless l has started.
+// releaseTurn does nothing unless l has started. If l continues, it queues again.
 func (q *startQueue) releaseTurn(l *List) {
 	if l.hasStarted {
-		q.started = slices.DeleteFunc(q.started, func(other *List) bool { return other == l })
+		q.started, l.hasStarted = slices.DeleteFunc(q.started, func(other *List) bool { return other == l }), false
 	}
 }
 
