@@ -45,10 +45,11 @@ func TestLongListsStartDespiteALastingBacklog(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	s.hasBulkBacklog = true
 	var calls []*listCall
-	for range 100 {
+	for range 1000 {
 		calls = append(calls, s.startList(s.getLongListRequest(1, 1000), 0))
 	}
 	s.RunFor(time.Second)
+	require.Greater(t, s.gateway.starts.waiting.GetLength(), 500)
 	s.node.Run(calls[len(calls)-1].Close)
 	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), 3*activeListTimeout/2, "the list of another client")
 	s.RunFor(maxStartDelay)
