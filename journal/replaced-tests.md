@@ -284,6 +284,6 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 |---|---|
 | `TestHistoryOfAFullCacheGrowsOnlyForItsReaders` (34cd8a78) | As strict for a full cache, with the same counts and tolerances. It fails without `RetainChanges`, the upper limit, the expiry of a reader, or the call of `limitHistories` in `reclaimMemory`. The limit in a cache with free capacity changed by design, and has its own test. |
 | `TestLongListsWaitForOthersAndThenTakeANewSnapshot` (b9e94f34) | It follows the product, and keeps its checks of order, memory and the number of fetches. A list may now start `backlogTimeout` after a backlog, where the limit was 40 ms. The test also requires that wait. It fails if the queue ignores a backlog, or takes no new snapshot. |
-| `TestLongListsStartDespiteALastingBacklog` (b9e94f34) | **Less strict.** The limit is still 1.5 s, but all 100 lists now start within the first second. So it closes no waiting list, and the other client's list meets an empty queue. It still fails if a backlog stops all starts. With 1,000 lists it passes, and also fails without the client in `startFlow` or the removal of a closed list. The former test passed those two mutants. |
+| `TestLongListsStartDespiteALastingBacklog` (b9e94f34) | **Less strict.** The limit is still 1.5 s, but all 100 lists now start within the first second. So it closes no waiting list, and the other client's list meets an empty queue. It still fails if a backlog stops all starts. With 1,000 lists it passes, and also fails without the client in `startFlow` or the removal of a closed list. The former test passed those two mutants. It now has the 1,000 lists. |
 | The repairs of `watch_limit_test.go` (f1734a3e) | Stricter: they only add checks. If no topic is deferred, the two repaired tests and `TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources` fail. The last also fails without `deferStalledTopics`. |
 | The oracle's `checkPage` (3e607c2b) | Stricter than before that commit. Its conditions match `canEndEarly` and the two deadlines, and its clock starts no later than the gateway's. `TestCheck` fails with the former condition. |

@@ -35,3 +35,53 @@ The machine was busy, and its tail is 122 of the 139 s. So:
 
 1. **Give it less to do.** A replayed event costs a replica 23 to 45 µs, and replays take 290 CPU-seconds in all. A listed object costs the servers about 9 µs, twice its limit.
 2. **Keep the CPUs below saturation.** At 90% the waits for a CPU delay point requests, and equally each page of the longest lists, which set the end.
+
+## After the changes: 413cc6bc
+
+One run on the same VM, with the generator on 10 cores and tests on the last 6. **The host withheld 2.0 of the servers' cores during the storm,** against 0.2 to 0.9 in the first table. No request failed, and the check found no violation.
+
+| Phase | Took | Limit | Half; 90%; last | Cores: computing, sending, disk, idle | Threads that wait for a CPU | Why the last were last |
+|---|---|---|---|---|---|---|
+| Steady load | 10.0 cores | 5.5 | | 6.7, 3.0, 0.2, 6.0 | 4.6, without coordinators | |
+| A read | p50 6.7 ms | 2.5 | p99 22 | | | Not isolated |
+| A write | p50 17 ms | 7 | p99 38 | | | Not isolated |
+| Storm: lists | 74 s | 22 | 0.2; 21; 74 s | 9.5, 3.3, 0.1, 3.1 | 25, without coordinators | More work, in sequence: 27 ms for each page of all pods. Beside them, lists that had waited 45 s to start. |
+| Storm: lists and replays | 83 s | 25 | 0.5; 21; 83 s | Last 9 s: 9.0, 3.2, 0.2, 3.6 | 9 | The three watches of all pods replayed 73 s of writes in 9 |
+| A read in the storm | p50 20 ms | 2.5 | p99 95 | | | Waits for a CPU: a replica's answer took 10 ms instead of 1.7 |
+| A write in the storm | p50 47 ms | 7 | p99 160 | | | The same: a commit took 21 ms instead of 5 |
+
+The replicas read and encoded 2.6M replayed events in 5.7 CPU-seconds, or **2.2 µs each**, without their verification. That is for history in a leader's memory; [older events](hinted-replay-cost.md) still take about 30.
+
+| Change | Its own gain |
+|---|---|
+| [History in memory](change-history.md) | 290 CPU-seconds of a storm became 6. Alone it did not end the storm much sooner: 125 s in one run on a contended host. |
+| [Paced pages](storm-pacing.md#decision) | 125 to 70 s, and 109 to 81, in single runs that the host disturbed |
+| [The order of starts](storm-pacing.md#decision) | No shorter storm; 44% fewer replayed events in one pair |
+| [Scans](listed-object-cost.md) and [the path of a page](page-path.md) | About 0.4 and 0.6 µs of 9 for a listed object, in benchmarks only |
+| [The steady load](steady-savings.md) | Under 0.1 cores by estimate, which no run resolves |
+
+## Beside v0.6.0
+
+495467d5 and 1898de60 alternated on an idle 32-core AMD EPYC VM, with the generator of 1898de60: `scripts/measure_load.py steady storm --duration 30 --storm-timeout 180`.
+The host withheld at most 0.2 cores. No run had a failed request, a violation or an incomplete check. The old build includes neither these changes nor those of [final-table.md](final-table.md), whose be5a45c6 took 57 to 85 s
+on another VM of that kind, with 10.8 to 11.8 cores for the steady load. **So this table does not show what the changes since 238801ee gain by themselves.**
+
+| Run | Build | Steady cores | Read p99; longest | Write p99; longest | Storm: 99%; last, s | Longest list, s | Read p50; p99 | Write p50; p99 | Watcher p50 |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Old | 13.1 | 30; 130 | 49; 214 | 215; 266 | 181 | 45; 320 | 100; 400 | 61,000 |
+| 2 | New | 11.9 | 16; 55 | 29; 116 | 55; 69 | 62 | 20; 73 | 43; 120 | 52 |
+| 3 | Old | 11.9 | 17; 61 | 27; 124 | 184; 221 | 173 | 30; 140 | 68; 210 | 23,000 |
+| 4 | New | 12.0 | 15; 48 | 29; 91 | 57; 64 | 63 | 19; 72 | 42; 120 | 51 |
+| 5 | Old | 11.8 | 14; 53 | 26; 116 | 151; 174 | 145 | 29; 150 | 63; 230 | 14,000 |
+| 6 | New | 12.1 | 17; 109 | 39; 126 | 56; 69 | 67 | 20; 73 | 43; 130 | 54 |
+
+## What stands in the way
+
+| Target | Obstacle | Measurement | Next step |
+|---|---|---|---|
+| A storm of 45 s | Spare CPU | 21M objects at about 8 µs are 170 CPU-seconds. The steady load takes 10 to 12 cores, and [these VMs use at most 14.6 of 16](storm-pacing.md#cpus-idle-beside-waiting-threads). That leaves 40 to 65 s before any replay. | An ordered index in the value cache (1.5 µs an object); [LZ4](page-path.md) (0.8 µs); one scan for concurrent lists of a range |
+| The SLO meanwhile | Lists and point requests wait in the same run queues | Read p99 [passes 25 ms](storm-pacing.md#what-lists-cost-point-requests) at 80% of the cores, where the storm would take over 100 s | The same savings. A lower thread priority failed. |
+| 8 cores | No function dominates | The kernel takes 3.0 cores, decompression 0.6 and misses of the cache 0.45 | [A larger cache](steady-savings.md#why-reads-miss-the-version-cache), and LZ4 |
+| A longest request of 100 ms | Unknown | 91, 116 and 126 ms. The worst seconds were the first, and scattered later ones. | [Pace the drains](steady-savings.md#the-stall-after-a-fill) |
+
+The lone list of 4M pods and the rate of moves were not worked on.
