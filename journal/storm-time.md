@@ -75,6 +75,45 @@ on another VM of that kind, with 10.8 to 11.8 cores for the steady load. **So th
 | 5 | Old | 11.8 | 14; 53 | 26; 116 | 151; 174 | 145 | 29; 150 | 63; 230 | 14,000 |
 | 6 | New | 12.1 | 17; 109 | 39; 126 | 56; 69 | 67 | 20; 73 | 43; 130 | 54 |
 
+### On 13 server cores
+
+495467d5 and 413cc6bc alternated on another such VM: `scripts/measure_load.py storm --server-cpus 0-12 --storm-timeout 150`. The target is 90 s. No finished run had a failed request or a violation.
+
+| Run | Build | The VM's wait for its host, CPU-seconds | Last watch, s | Read p50; p99 | Write p50; p99 |
+|---|---|---|---|---|---|
+| 1 | Old | 7 | 230, after the load | 35; 170 | 78; 270 |
+| 2 | New | 1 | 74 | 20; 73 | 47; 130 |
+| 3 | Old | 1 | 207, after the load | 29; 140 | 66; 230 |
+| 4 | New | **948** | **No result within 480 s, with the fill** | | |
+| 5 | Old | 7 | 206, after the load | 44; 270 | 99; 380 |
+| 6 | New | **186** | **122** | 29; 590 | 59; 450 |
+
+**One of three runs met the target,** the only one that the host left alone. Run 4 left no output, so a hang of kshard is not excluded. A further run on the Xeon VM lost its summary.
+
+### Resumed watches and selector lists
+
+The scripts of [E31](bugs/E31-resumed-watches-fall-behind.md) and [E32](bugs/E32-selector-list-storm-never-ends.md) ran on the Xeon VM, four at a time on 8 cores each, with old and new in turn. New is 413cc6bc.
+They check that watches and lists finish, and not their content. E31's last watch arrives at second 10.
+
+| Case | Target | 495467d5 | New |
+|---|---|---|---|
+| 1,000 watches with label hints are current after, s | 15 | 125, 161 and 206 of them after 120 | **19, 17, 19** |
+| 1,000 watches of namespaces, without hints | 15 | 10, 10, 10 | 10, 10, 10 |
+| 150 s of selector lists end after, s | 180 | 4, 4 and 3 lists in 240 | 153, 149, 146: all of 284, 275 and 271, with no failed attempt |
+
+[The hinted pass](hinted-replay-cost.md) starts again until the last watch has arrived, and then needs 7 to 9 s. The case without hints does not separate the builds.
+
+### A rolling restart
+
+One run of `scripts/measure_load.py rolling-restart` on 413cc6bc and the Xeon VM, whose host withheld 4.4 of 32 cores. No request failed, and the check found no violation. Times count from the return of a watch's API server.
+
+| Watches | Half; 90%; last, s |
+|---|---|
+| 1,479 resumed | 0.2; 0.5; 10 |
+| 1,521 expired and relisted | 0.2; 5.9; 48 |
+
+Meanwhile p99 was 82 ms for reads and 140 for writes. An earlier run is void, because the disk filled and 538,000 writes were refused.
+
 ## What stands in the way
 
 | Target | Obstacle | Measurement | Next step |
