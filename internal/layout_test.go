@@ -85,7 +85,7 @@ func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 
 // layers lists packages of one directory, each of which may depend only on those before it.
 var layers = [][]string{
-	{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup/catchup", "raftgroup/membership", "raftgroup/rollback", "raftgroup", "raftgroup/rafthost"},
+	{"raftgroup/raftstore", "raftgroup/snapshot", "raftgroup/integrity", "raftgroup/catchup", "raftgroup/latency", "raftgroup/membership", "raftgroup/rollback", "raftgroup", "raftgroup/rafthost"},
 	{
 		"coordinator/catalog/catalogstate", "coordinator/catalog", "coordinator/controller/balancer", "coordinator/controller/placement",
 		"coordinator/controller/monitor", "coordinator/controller/clusterstatus", "coordinator/controller",

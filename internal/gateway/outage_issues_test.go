@@ -71,9 +71,9 @@ func checkListLimit(t *testing.T, writerID domain.NodeID) error {
 }
 
 // A shard client on the coordinator stands for a second gateway.
-func TestKnownIssueGatewayWithoutAWriteHoldsAllListsOfAStalledShard(t *testing.T) {
+func TestGatewayWithoutAWriteHoldsFewListsOfAStalledShard(t *testing.T) {
 	require.NoError(t, checkListLimit(t, gatewayID))
-	knownissue.ExpectFailure(t, checkListLimit(t, coordinatorID), "100 of 100 new lists wait")
+	require.NoError(t, checkListLimit(t, coordinatorID))
 }
 
 func TestKnownIssuePointReadsThroughRelaysTakeASecond(t *testing.T) {

@@ -166,6 +166,7 @@ func (g *Group) GetApplyDuration() time.Duration { return g.applier.applyDuratio
 func (g *Group) finishEntry(outcome raftstore.AppliedEntry) {
 	entry := outcome.Entry
 	g.applied = outcome.State
+	g.commitDelay.RecordAppliedIndex(g.applied.Index, g.loop.GetTime())
 	if outcome.Change != nil {
 		g.raft.ApplyConfChange(outcome.Change)
 		// Without a durable commit index, a restart could return to a configuration whose

@@ -204,6 +204,7 @@ func (g *Group) processReady() {
 		}
 		if ready.SoftState != nil {
 			g.leader, g.isRaftLeader = domain.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
+			g.restartCommitDelay()
 		}
 		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
 			committedBytes := raftstore.GetDataSize(ready.CommittedEntries)
@@ -246,6 +247,7 @@ func (g *Group) updateLeadership() {
 		return
 	}
 	g.isLeader, g.lastIndex = isLeader, g.applied.Index
+	g.restartCommitDelay()
 	g.confirmer.resetConfirmations()
 	g.reconfigurer.forgetPendingChange()
 	g.loop.Logger.Info("leadership changed", "shard", g.Shard, "is_leader", isLeader, "term", g.GetTerm())

@@ -8,7 +8,7 @@ import (
 
 // assembleGroup connects the parts of a Group, and starts nothing.
 func assembleGroup(s *Set, opened *raftstore.Database) *Group {
-	g := &Group{raftCore: raftCore{Shard: opened.Record.Shard, ID: opened.Record.ID, applied: opened.Flushed}, set: s, store: s.store, loop: s.loop}
+	g := &Group{raftCore: raftCore{Shard: opened.Record.Shard, ID: opened.Record.ID, applied: opened.Flushed, getTime: s.loop.GetTime}, set: s, store: s.store, loop: s.loop}
 	loop, core, peers, store := s.loop, &g.raftCore, &g.peers, s.store
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.sender, g.comparer = snapshot.NewSender(loop, store, g, s.options.SnapshotChunkBytes), s.scrubber.NewComparer(g)

@@ -1,13 +1,16 @@
 package raftgroup
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
@@ -17,7 +20,8 @@ type raftCore struct {
 	Shard domain.ShardID
 	ID    domain.ReplicaID
 
-	raft *raft.RawNode
+	raft    *raft.RawNode
+	getTime func() time.Duration
 	// scheduleReady must follow each call that changes raft.
 	scheduleReady func()
 	database      *raftstore.Database
@@ -35,6 +39,7 @@ type raftCore struct {
 	lastIndex uint64
 	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
 	peerCommitIndex uint64
+	commitDelay     latency.CommitDelayMeter
 }
 
 // IsLeader reports whether the replica believes that it leads and has applied every earlier term.
@@ -52,7 +57,7 @@ func (c *raftCore) GetLeader() domain.NodeID { return c.leader.GetNode() }
 
 // GetHeader returns a reply header with status and the replica's view of the leader.
 func (c *raftCore) GetHeader(status wire.Status) wire.Header {
-	return wire.Header{Status: status, Leader: c.GetLeader(), Term: c.GetTerm()}
+	return wire.Header{Status: status, Leader: c.GetLeader(), Term: c.GetTerm(), CommitDelay: c.commitDelay.GetDelay(c.getTime())}
 }
 
 // GetAppliedIndex returns the last index whose result the machine has received.
@@ -87,8 +92,17 @@ func (c *raftCore) appendEntry(propose func() error) (index uint64, ok bool) {
 		return 0, false
 	}
 	c.lastIndex++
+	c.commitDelay.RecordProposal(c.lastIndex, c.getTime())
 	c.scheduleReady()
 	return c.lastIndex, true
+}
+
+// restartCommitDelay runs when the replica is elected, starts to serve or stops leading. Until an elected replica serves,
+// its term's first entry is the open proposal, whose index it does not know.
+func (c *raftCore) restartCommitDelay() {
+	if c.commitDelay = (latency.CommitDelayMeter{}); c.isRaftLeader && !c.isLeader {
+		c.commitDelay.RecordProposal(math.MaxUint64, c.getTime())
+	}
 }
 
 func (c *raftCore) step(message *raftpb.Message) {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"fmt"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -57,6 +59,9 @@ type Header struct {
 	// Leader is the node that leads Term, or zero if the replying node knows no leader.
 	Leader domain.NodeID
 	Term   uint64
+	// CommitDelay is the age of the leader's oldest unapplied proposal or, if longer, the duration of its latest applied one.
+	// It excludes the wait for the sequencer, and is zero from a follower, from an idle leader and before format version 7.
+	CommitDelay time.Duration
 }
 
 // GetHeader implements ShardReply.
@@ -67,6 +72,9 @@ func (h *Header) Code(c *codec.Codec) {
 	codec.CodeInt(c, &h.Status)
 	codec.CodeInt(c, &h.Leader)
 	codec.CodeInt(c, &h.Term)
+	if c.HasVersion(codec.Version7) {
+		codec.CodeInt(c, &h.CommitDelay)
+	}
 }
 
 // ShardRequest is a request to a Raft group.

@@ -34,7 +34,7 @@ type Client struct {
 	// wakes is broadcast when the routing or a leader changes.
 	wakes eventloop.Signal
 	bulk  *bulkWindow
-	// commitTime is the time of the last successful write on any shard.
+	// commitTime, for outage_format6.go, is the time of the last successful write on any shard.
 	commitTime time.Duration
 	// suspended holds the operations that wait for a range deletion. It has had some since suspensionTime.
 	suspended       []*operation

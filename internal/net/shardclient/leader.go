@@ -22,7 +22,9 @@ type shardState struct {
 	// contactTime is the time of the last reply from the leader, of the news of its election, or of
 	// the end of an idle period.
 	contactTime time.Duration
-	// progressTime is like contactTime, but ignores the replies of a leader that leaves the operations unanswered.
+	// isStalled is the result of the leader's last report; see recordCommitDelay. It is false unless monitor is pending.
+	isStalled bool
+	// progressTime, for outage_format6.go, is like contactTime, but ignores the replies of a leader that leaves the operations unanswered.
 	progressTime time.Duration
 	// searchTime sums the intervals of monitor. Unlike the silence, it excludes a pause of this process.
 	searchTime time.Duration
@@ -107,13 +109,16 @@ func (s *shardState) observeReplicaResult(node domain.NodeID, message wire.Messa
 		// failure no sooner than this client.
 		if header.Term > s.term {
 			s.recordContact(true)
-			s.latency, s.historyStart = 0, 0
+			s.latency, s.historyStart, s.isStalled = 0, 0, false
 		}
 		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)
 		s.client.wakes.Broadcast()
 	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
 		s.forgetLeader()
+	}
+	if node == s.leader && header.Leader == node {
+		s.recordCommitDelay(header.CommitDelay)
 	}
 	if changes, isChanges := reply.(*wire.ChangesReply); isChanges && node == s.leader && header.Status == wire.StatusOK {
 		// The leader of an older release has no history in memory.
@@ -153,7 +158,7 @@ func (s *shardState) startMonitor() bool {
 func (s *shardState) monitorLeader() {
 	isDown := s.isDown() && s.client.view.GetState().FindShard(s.id) != nil
 	if s.operations.Len()+s.failedScanCount == 0 && !isDown {
-		s.searchTime = 0
+		s.searchTime, s.isStalled = 0, false
 		return
 	}
 	interval := s.probeSilentLeader()

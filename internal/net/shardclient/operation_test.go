@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -33,7 +34,12 @@ type scriptedWrite struct {
 }
 
 func startWrite(t *testing.T, statuses ...wire.Status) *scriptedWrite {
+	return startWriteInVersion(t, codec.MaxVersion, statuses...)
+}
+
+func startWriteInVersion(t *testing.T, version codec.Version, statuses ...wire.Status) *scriptedWrite {
 	w := &scriptedWrite{World: world.New(1), t: t, view: cluster.NewView(), term: 1, statuses: statuses}
+	w.InitialVersion = version
 	t.Cleanup(w.Close)
 	for id := domain.NodeID(1); id <= 2; id++ {
 		node := w.StartNode(id)

@@ -10,30 +10,37 @@ import (
 )
 
 // A request that waits for a dead shard occupies one of kube-apiserver's concurrency seats, which the requests
-// for other shards need too. From OutageTimeout without a leader, only MaxOutageWaiters requests may wait.
+// for other shards need too. From OutageTimeout without a working leader, only MaxOutageWaiters requests may wait.
 const (
 	OutageTimeout    = 8 * time.Second
 	MaxOutageWaiters = 8
 )
 
-// GetOutageDuration returns for how long the client has searched for a leader of shard without a reply from one, or for
-// how long other shards have committed writes while that leader has left the operations unanswered.
+// A leader does not count as working while its wire.Header.CommitDelay is at least stalledCommitDelay plus commitRoundTripCount
+// round trips to it. The seats that a shard occupies grow with that delay, whether or not some of its writes succeed.
+const (
+	stalledCommitDelay   = OutageTimeout / 4
+	commitRoundTripCount = 4
+)
+
+// GetOutageDuration returns for how long the client has searched for a leader of shard that replies and reports no stall.
 func (c *Client) GetOutageDuration(shard domain.ShardID) time.Duration {
 	return c.getShard(shard).getOutageDuration()
 }
 
 func (s *shardState) getOutageDuration() time.Duration {
-	return min(s.searchTime, max(s.getSilence(), s.client.commitTime-s.progressTime))
+	if s.isStalled {
+		return s.searchTime
+	}
+	return min(s.searchTime, max(s.getSilence(), s.inferStallDuration()))
 }
 
-// recordOperationReply ignores a read beside open writes, because a leader that cannot commit may still answer it.
-func (s *shardState) recordOperationReply(isWrite bool, status wire.Status) {
-	now := s.client.loop.GetTime()
-	if isWrite || len(s.openAttempts) == 0 {
-		s.progressTime = now
-	}
-	if isWrite && status == wire.StatusOK {
-		s.client.commitTime = now
+// recordCommitDelay stores a report of the leader. A new stall counts as stalledCommitDelay old, since the rest of delay may be a pause of all nodes.
+func (s *shardState) recordCommitDelay(delay time.Duration) {
+	s.isStalled = delay >= stalledCommitDelay && s.monitor.IsPending() &&
+		delay >= stalledCommitDelay+commitRoundTripCount*s.client.loop.GetPath(s.leader).RoundTrip
+	if s.isStalled {
+		s.searchTime = max(s.searchTime, stalledCommitDelay)
 	}
 }
 

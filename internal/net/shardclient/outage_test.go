@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -63,9 +64,9 @@ func TestQueuedOperationsForAShardThatIsDownGetADefiniteRefusal(t *testing.T) {
 	require.Equal(t, queuedCount, statusCounts[wire.StatusBusy])
 }
 
-func TestFewOperationsWaitForALeaderThatCannotCommit(t *testing.T) {
+func TestFewOperationsWaitForALeaderThatCannotCommitInFormat6(t *testing.T) {
 	const writeCount, interval = 100, 100 * time.Millisecond
-	w := startWrite(t)
+	w := startWriteInVersion(t, codec.Version6)
 	state, statusCounts, isStalled := *w.view.GetState(), map[wire.Status]int{}, true
 	state.Version, state.Routing = state.Version+1, state.Routing.Assign(keyspace.NewPrefixSpan("other"), 2)
 	w.gateway.Run(func() { w.view.Publish(&state) })
