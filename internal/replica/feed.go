@@ -65,6 +65,7 @@ type feedEnvironment struct {
 	group    *raftgroup.Group
 	closed   *domain.Revision
 	hasFeeds *atomic.Bool
+	memory   *feedMemory
 	// hasStableOwnership is the condition of wire.FeedUpdate.Closed.
 	hasStableOwnership func(keyspace.Span) bool
 }
@@ -97,6 +98,7 @@ func (s *feedSet) addFeed(subscriber eventloop.Caller, key feedKey, span keyspac
 	f := &feed{feedKey: key, subscriber: subscriber, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
 	s.feeds[key], s.orderedFeeds = f, append(s.orderedFeeds, f)
 	f.indexEntry = s.feedIndex.Insert(span, f)
+	s.memory.addUsage(key.node, wire.GetFeedCost(span))
 	s.hasFeeds.Store(true)
 	return f
 }
@@ -112,6 +114,8 @@ func (s *feedSet) removeFeed(f *feed) {
 	f.isEnded, f.events, f.demand, f.isPending = true, nil, 0, false
 	delete(s.feeds, f.feedKey)
 	s.feedIndex.Remove(f.indexEntry)
+	s.memory.addUsage(f.node, -wire.GetFeedCost(f.span))
+	f.span, f.indexEntry = keyspace.Span{}, nil
 	s.hasFeeds.Store(len(s.feeds) > 0)
 }
 

@@ -70,6 +70,9 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		} else if !r.canAcceptFeed() || (request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
 			r.sendFeedEnd(caller, key.id, wire.StatusBusy)
 			return
+		} else if !r.service.feedMemory.hasHeadroom(caller.Node, request) {
+			r.sendFeedEnd(caller, key.id, wire.StatusFeedLimit)
+			return
 		}
 		f = r.addFeed(caller, key, request.Span)
 		f.isOptional = request.IsOptional

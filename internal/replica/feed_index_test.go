@@ -17,7 +17,7 @@ func TestEventDoesNotScanTheFeedsOfItsNamespace(t *testing.T) {
 	w := world.New(1)
 	t.Cleanup(w.Close)
 	s := feedSet{
-		feedEnvironment: feedEnvironment{loop: w.StartNode(1).Loop, closed: new(domain.Revision), hasFeeds: &atomic.Bool{}},
+		feedEnvironment: feedEnvironment{loop: w.StartNode(1).Loop, closed: new(domain.Revision), hasFeeds: &atomic.Bool{}, memory: &feedMemory{gatewayBytes: map[domain.NodeID]int64{}}},
 		feeds:           map[feedKey]*feed{},
 	}
 	for id := range uint64(100) {

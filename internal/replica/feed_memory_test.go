@@ -9,36 +9,40 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// Each gateway stays below the 16 MiB from which it widens its feeds.
-func TestKnownIssueFeedsOfManyGatewaysExceedTheMemoryLimit(t *testing.T) {
-	const feedsPerGateway, minMemoryLimit = 1800, 256 << 20
-	checkSpanBytes := func(gatewayCount domain.NodeID) error {
-		c := startCluster(t)
-		node, spanBytes := c.followers[0], 0
-		require.Equal(t, wire.StatusOK, c.openFeed(node, 1))
-		node.Run(func() {
-			r := node.service.findReplica(testShard)
-			for index := range uint64(feedsPerGateway) {
-				// The gateways share this span, so that the test needs little memory.
-				span := keyspace.NewKeySpan(fmt.Sprintf("%s%04000d", testSpan.Start, index))
-				for gateway := range gatewayCount {
-					r.handleSubscribe(eventloop.Caller{Node: clientNode + 1 + gateway}, &wire.Subscribe{Target: testTarget, Feed: index + 1, Span: span})
-				}
+// Each gateway stays below the 16 MiB from which it widens its feeds by itself.
+func TestFeedsOfManyGatewaysStayWithinTheMemoryLimit(t *testing.T) {
+	const gatewayCount, feedsPerGateway = 20, 1800
+	c := startCluster(t)
+	node := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(node, 1))
+	node.Run(func() {
+		r, memory := node.service.findReplica(testShard), &node.service.feedMemory
+		subscribeAll := func(id uint64, span keyspace.Span, widerSpanCount uint8) (acceptedCount int) {
+			previousCount := len(r.feeds)
+			for gateway := range domain.NodeID(gatewayCount) {
+				request := &wire.Subscribe{Target: testTarget, Feed: id, Span: span, WiderSpanCount: widerSpanCount}
+				r.handleSubscribe(eventloop.Caller{Node: clientNode + 1 + gateway}, request)
 			}
-			for _, f := range r.orderedFeeds {
-				spanBytes += len(f.span.Start) + len(f.span.End)
-			}
-		})
-		require.Greater(t, spanBytes, feedsPerGateway*8000)
-		if spanBytes > minMemoryLimit {
-			return fmt.Errorf("the spans of the feeds take %d MiB", spanBytes>>20)
+			return len(r.feeds) - previousCount
 		}
-		return nil
-	}
-	require.NoError(t, checkSpanBytes(3))
-	knownissue.ExpectFailure(t, checkSpanBytes(20), "the spans of the feeds take")
+		for index := range uint64(feedsPerGateway) {
+			subscribeAll(index+1, keyspace.NewKeySpan(fmt.Sprintf("%s%04000d", testSpan.Start, index)), 2)
+		}
+		var spanBytes int64
+		for _, f := range r.orderedFeeds {
+			spanBytes += int64(len(f.span.Start) + len(f.span.End))
+		}
+		require.Less(t, spanBytes, memory.limit/2)
+		require.Greater(t, spanBytes, memory.limit/4)
+		require.Equal(t, gatewayCount, subscribeAll(feedsPerGateway+1, testSpan, 1), "feeds of a type")
+		memory.limit = 0
+		require.Zero(t, subscribeAll(feedsPerGateway+2, testSpan, 1), "feeds of a type without memory")
+		require.Equal(t, gatewayCount, subscribeAll(feedsPerGateway+3, testSpan, 0), "feeds of a route without memory")
+		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+		require.Zero(t, memory.usedBytes)
+		require.Empty(t, memory.gatewayBytes)
+	})
 }

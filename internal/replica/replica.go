@@ -55,7 +55,9 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	}
 	r.applier.largeValues, r.applier.layout = r.loop.Tuning.LargeValues, r.layout
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
-	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, closed: &r.closed, hasFeeds: &r.applier.hasFeeds, hasStableOwnership: r.hasStableOwnership}
+	r.feedEnvironment = feedEnvironment{
+		loop: r.loop, group: group, closed: &r.closed, hasFeeds: &r.applier.hasFeeds, memory: &s.feedMemory, hasStableOwnership: r.hasStableOwnership,
+	}
 	r.feeds = map[feedKey]*feed{}
 	group.SetProgressListener(r.handleProgress)
 	return r, nil

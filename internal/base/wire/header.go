@@ -35,10 +35,12 @@ const (
 	StatusAlteredValue
 	// StatusDeleting means that the revision of a scan is inside a range deletion of its keys, and stays unreadable.
 	StatusDeleting
+	// StatusFeedLimit means that the node has no memory for a feed with a positive Subscribe.WiderSpanCount.
+	StatusFeedLimit
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value", "deleting"}
+	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value", "deleting", "feed limit"}
 	if int(s) < len(names) {
 		return names[s]
 	}

@@ -266,6 +266,15 @@ type Subscribe struct {
 	// IsMerged requests an update after every entry with a write to the type of Span, also without an event. If Span
 	// is not inside one type, every write counts.
 	IsMerged bool `since:"6"`
+	// WiderSpanCount is how many times the gateway can widen Span: to its type, and to its route. If it is positive, a
+	// replica may refuse a new feed with StatusFeedLimit.
+	WiderSpanCount uint8 `since:"7"`
+}
+
+// GetFeedCost approximates the memory that a feed of span takes of its replica, and of its gateway.
+func GetFeedCost(span keyspace.Span) int64 {
+	const overheadBytes = 1 << 10
+	return int64(overheadBytes + len(span.Start) + len(span.End))
 }
 
 // Code implements codec.Coder.
@@ -281,6 +290,9 @@ func (m *Subscribe) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version6) {
 		c.CodeBool(&m.IsMerged)
+	}
+	if c.HasVersion(codec.Version7) {
+		codec.CodeInt(c, &m.WiderSpanCount)
 	}
 }
 

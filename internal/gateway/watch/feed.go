@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -21,17 +20,6 @@ const (
 	demandRoundTripCount = 3
 	// retryDelayFactor allows for the thousands of feeds that a shard without a leader may refuse.
 	retryDelayFactor = 4
-	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
-	replacementDelay = 10 * time.Second
-	// A new feed that would overlap maxFeedOverlapCount others covers its whole namespace, type or route instead. That
-	// bounds the copies of an event that a replica sends.
-	maxFeedOverlapCount = 4
-	// feedOverheadBytes approximates the memory that a feed takes of its replica, apart from its span.
-	feedOverheadBytes = 1 << 10
-	// Once the cost of all feeds reaches typeFeedThresholdBytes, a new feed covers its part of a type.
-	// From routeFeedThresholdBytes, it covers its whole route. That bounds the memory of the replicas.
-	typeFeedThresholdBytes  = 8 << 20
-	routeFeedThresholdBytes = 2 * typeFeedThresholdBytes
 	// An event always goes to guaranteedCopyCount sources. Between two merges, all feeds together make about
 	// maxExtraCopyCount further copies. That bounds the duration and the memory of a turn of the loop.
 	guaranteedCopyCount = 16
@@ -51,6 +39,8 @@ type feed struct {
 	fullSourceCount int
 	// isWidened is true if route is wider than that of the first source; see selectFeedRoute.
 	isWidened bool
+	// widerSpanCount is that of wire.Subscribe.
+	widerSpanCount uint8
 	// waiters are the sources whose topics merge again at the next update.
 	waiters []*source
 	// through never decreases. Each source has received all its events that are above its minEnd and at or
@@ -107,58 +97,20 @@ func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
 
 // openFeed returns a feed that covers route, which it opens if there is none.
 func (h *Hub) openFeed(route keyspace.Route) *feed {
-	f := h.findWidestFeed(route)
-	if f == nil {
-		f = &feed{hub: h, route: h.selectFeedRoute(route), values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
-		f.indexEntry, f.isWidened = h.feedIndex.Insert(f.route.Span, f), f.route != route
-		h.feeds = append(h.feeds, f)
-		h.watchMemory.feeds.Add(f.getCost())
-		f.subscribe()
+	if f := h.findWidestFeed(route); f != nil {
+		return f
 	}
+	selected := h.selectFeedRoute(route)
+	return h.addFeed(selected, selected != route)
+}
+
+func (h *Hub) addFeed(route keyspace.Route, isWidened bool) *feed {
+	f := &feed{hub: h, route: route, isWidened: isWidened, values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
+	f.indexEntry, f.widerSpanCount = h.feedIndex.Insert(route.Span, f), uint8(len(h.listWiderRoutes(route)))
+	h.feeds = append(h.feeds, f)
+	h.watchMemory.feeds.Add(wire.GetFeedCost(route.Span))
+	f.subscribe()
 	return f
-}
-
-// selectFeedRoute returns the route of a new feed that covers route.
-func (h *Hub) selectFeedRoute(route keyspace.Route) keyspace.Route {
-	feedBytes := h.watchMemory.feeds.GetUsed()
-	if feedBytes >= routeFeedThresholdBytes {
-		return h.widenRoute(route, "")
-	}
-	scope := h.state.GetLayout().FindSpanScope(route.Span)
-	if feedBytes >= typeFeedThresholdBytes && scope.Type != "" {
-		return h.widenRoute(route, scope.Type)
-	}
-	if h.feedIndex.CountOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
-		return route
-	}
-	return h.widenRoute(route, cmp.Or(scope.Namespace, scope.Type))
-}
-
-// widenRoute returns the part of prefix that contains route, or route if there is none.
-func (h *Hub) widenRoute(route keyspace.Route, prefix string) keyspace.Route {
-	for _, part := range h.getRoutes(keyspace.NewPrefixSpan(prefix)) {
-		if part.Shard == route.Shard && part.ContainsSpan(route.Span) {
-			return part
-		}
-	}
-	return route
-}
-
-// shouldBeReplaced reports whether the feed's topics should have used other feeds for replacementDelay.
-func (f *feed) shouldBeReplaced(now time.Duration) bool {
-	if now-f.lastUsefulTime < replacementDelay {
-		return false
-	}
-	isTooWide := f.fullSourceCount == 0 && (!f.isWidened || len(f.sources) <= maxFeedOverlapCount)
-	if f.isHealthy && (isTooWide || f.hub.findWidestFeed(f.route) != f) {
-		return true
-	}
-	f.lastUsefulTime = now
-	return false
-}
-
-func (f *feed) getCost() int64 {
-	return int64(feedOverheadBytes + len(f.route.Start) + len(f.route.End))
 }
 
 func (f *feed) close() {
@@ -166,7 +118,7 @@ func (f *feed) close() {
 		f.isClosed = true
 		f.unsubscribe()
 		f.hub.feedIndex.Remove(f.indexEntry)
-		f.hub.watchMemory.feeds.Add(-f.getCost())
+		f.hub.watchMemory.feeds.Add(-wire.GetFeedCost(f.route.Span))
 		f.hub.cachedValues.Add(-f.values.size)
 		f.values = valueCache{}
 	}
@@ -209,6 +161,7 @@ func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.NotifyOverPath(f.node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, CachedFrom: f.values.from, IsMerged: f.isMerged,
+		WiderSpanCount: f.widerSpanCount,
 	})
 }
 
@@ -254,7 +207,10 @@ func (f *feed) checkActivity(now time.Duration) {
 }
 
 func (f *feed) handleUpdate(update *wire.FeedUpdate) {
-	if update.Status != wire.StatusOK {
+	if update.Status == wire.StatusFeedLimit {
+		f.widenFeed()
+		return
+	} else if update.Status != wire.StatusOK {
 		if f.isHealthy && f.node == f.leader && update.Status == wire.StatusBusy {
 			f.nextSourceSwitchTime = f.hub.loop.GetTime() + returnDelay
 		}

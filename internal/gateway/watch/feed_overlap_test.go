@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // A replica sends an event once for each feed that contains its key.
@@ -130,6 +131,31 @@ func TestDisjointWatchesShareFeedsAboveTheMemoryLimit(t *testing.T) {
 		c.requireComplete()
 		require.Len(t, m.hub.feeds, 2, format)
 		require.Equal(t, otherSpan, m.hub.feedIndex.AppendMatches(nil, otherSpan.Start)[0].route.Span)
-		require.Equal(t, m.hub.feeds[0].getCost()+m.hub.feeds[1].getCost(), m.hub.watchMemory.feeds.GetUsed())
+		require.Equal(t, wire.GetFeedCost(m.hub.feeds[0].route.Span)+wire.GetFeedCost(m.hub.feeds[1].route.Span), m.hub.watchMemory.feeds.GetUsed())
+	}
+}
+
+func TestWatchesOfRefusedFeedsMissNoEvent(t *testing.T) {
+	const watchCount = 100
+	for refusedCount, expectedFeedCount := range map[uint8]int{2: 5, 1: 1} {
+		m := newModel(t, 1, Options{})
+		m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+		c := m.openClient()
+		formatKey := func(index int) string { return fmt.Sprintf("/registry/type%d/n/%d", index%5, index) }
+		for index := range watchCount {
+			c.create(Request{Span: keyspace.NewKeySpan(formatKey(index))})
+		}
+		m.RunFor(settleTime)
+		require.Equal(t, watchCount, m.hub.GetStatistics().Feeds)
+		m.refusedWiderSpanCount, m.shards[1].feeds = refusedCount, nil
+		for index := range watchCount {
+			m.commit(false, formatKey(index))
+			m.RunFor(silenceTimeout / 20)
+		}
+		c.requireComplete()
+		require.Equal(t, expectedFeedCount, m.hub.GetStatistics().Feeds)
+		lastFeedID := m.hub.lastFeedID
+		m.RunFor(3 * replacementDelay)
+		require.Equal(t, lastFeedID, m.hub.lastFeedID, "the feeds have not settled")
 	}
 }

@@ -60,6 +60,8 @@ type model struct {
 	maxReplyEventCount, readEventCount int
 	// declineProbability applies to each history read with a hint.
 	declineProbability float64
+	// refusedWiderSpanCount, if positive, is the WiderSpanCount from which a new feed gets StatusFeedLimit.
+	refusedWiderSpanCount uint8
 }
 
 type modelShard struct {
@@ -131,7 +133,10 @@ func (m *model) startReplica(s *modelShard, node *world.Node) {
 				m.t.Errorf("demand %d is above the sequencer's revision %d", request.Demand, m.revision)
 			}
 			index := slices.IndexFunc(s.feeds, func(f *modelFeed) bool { return f.Feed == request.Feed })
-			if index < 0 {
+			if index < 0 && m.refusedWiderSpanCount > 0 && request.WiderSpanCount >= m.refusedWiderSpanCount {
+				node.Loop.Notify(gatewayNodeID, &wire.FeedUpdate{Header: wire.Header{Status: wire.StatusFeedLimit}, Feed: request.Feed})
+				return
+			} else if index < 0 {
 				index, s.feeds = len(s.feeds), append(s.feeds, &modelFeed{*request, node, s.closed})
 			}
 			s.feeds[index].IsMerged = request.IsMerged

@@ -49,6 +49,7 @@ func (f *feed) startSourceSwitch(node domain.NodeID, isOptional bool) {
 	f.sourceSwitch = &sourceSwitch{id: h.registerFeed(f), node: node, startTime: h.loop.GetTime()}
 	h.loop.NotifyOverPath(node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.sourceSwitch.id, Span: f.route.Span, IsOptional: isOptional, CachedFrom: f.values.from, IsMerged: f.isMerged,
+		WiderSpanCount: f.widerSpanCount,
 	})
 }
 
@@ -60,7 +61,10 @@ func (f *feed) cancelSourceSwitch() {
 }
 
 func (f *feed) handleSourceSwitchUpdate(update *wire.FeedUpdate) {
-	if update.Status != wire.StatusOK {
+	if update.Status == wire.StatusFeedLimit && f.hub.state.IsSlowNode(f.node) {
+		f.widenFeed()
+		return
+	} else if update.Status != wire.StatusOK {
 		f.cancelSourceSwitch()
 		return
 	}

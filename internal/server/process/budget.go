@@ -32,7 +32,7 @@ type memoryBudget struct {
 	limit int64
 
 	blockCache, valueCache, writeBuffers, logCache int64
-	lists, watchBuffer                             int64
+	lists, watchBuffer, feeds                      int64
 	// sessions holds open calls and watches, and messages their requests and responses. They have a common
 	// parent, so either may use what the other leaves.
 	sessions, messages *flowcontrol.Budget
@@ -67,7 +67,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	// These sizes suit the catalog.
 	budget.blockCache, budget.valueCache, budget.writeBuffers, budget.logCache = 4<<20, minCacheSize, 2<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
-		budget.openBlocks = openBlockBytes
+		budget.openBlocks, budget.feeds = openBlockBytes, fullShare/8
 		cacheSize = cmp.Or(cacheSize, getDefaultCacheSize(share))
 		// The block cache needs to hold only keys, which are about a tenth of the data.
 		budget.blockCache = max(min(cacheSize/4, 512<<20), cacheSize/8)

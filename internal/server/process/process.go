@@ -240,6 +240,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options.GetCPUPercent, options.CountClientConnections = p.cpu.getPercent, p.countClientConnections
 	options.Shard.ScanConcurrency, options.Shard.ReadAheadBytes = min(max(runtime.GOMAXPROCS(0)/2, 1), 8), min(budget.limit/32, 256<<20)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
+	options.Shard.FeedBytes = budget.feeds
 	options.Gateway.ListMemoryBytes = budget.lists
 	watch := &options.Gateway.Watch
 	watch.Memory = budget.sessions
