@@ -287,3 +287,11 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 | `TestLongListsStartDespiteALastingBacklog` (b9e94f34) | **Less strict.** The limit is still 1.5 s, but all 100 lists now start within the first second. So it closes no waiting list, and the other client's list meets an empty queue. It still fails if a backlog stops all starts. With 1,000 lists it passes, and also fails without the client in `startFlow` or the removal of a closed list. The former test passed those two mutants. It now has the 1,000 lists. |
 | The repairs of `watch_limit_test.go` (f1734a3e) | Stricter: they only add checks. If no topic is deferred, the two repaired tests and `TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources` fail. The last also fails without `deferStalledTopics`. |
 | The oracle's `checkPage` (3e607c2b) | Stricter than before that commit. Its conditions match `canEndEarly` and the two deadlines, and its clock starts no later than the gateway's. `TestCheck` fails with the former condition. |
+
+## The memory of connections and feeds
+
+| Test | Verdict |
+|---|---|
+| `TestConnectionsThatStopInsideAFrameAreClosedAboveTheLimit`, `TestKnownIssueTricklingFramesExceedTheirLimit` | Their sweep is gone. `TestPartialFramesNeverExceedTheirLimit` checks the limit after every read, and that a connection which completes frames stays open. A saturated worker reads nothing, so it closes nothing. |
+| `TestIncompleteHandshakesKeepOutNoClient`, `TestReadersThatStallTogetherLeaveMemoryForAnotherConnection` | Former expected failures, with further checks. |
+| `TestFeedsOfManyGatewaysStayWithinTheMemoryLimit` | A former expected failure, with the same feeds and a lower limit. Its requests now have the field of format 7. |

@@ -7,5 +7,7 @@
 - **Fix:** the slots of [N21](N21-peer-port-exhausts-descriptors.md), on all three ports. Their number follows from the memory limit, and each may read 32 KiB.
   A client connection takes its slot at its first byte. The peaks are now 119 and 149 MiB.
 - **Cost:** a client's certificate chain must fit in those 32 KiB.
-- **Not fixed:** silent connections without a certificate still count toward a gateway's connection limit for a minute. `TestKnownIssueSilentConnectionsExhaustTheConnectionLimit` is the expected failure.
+- **Remainder (D23), fixed:** silent connections counted toward a gateway's connection limit for a minute. At that limit, a new connection now replaces the oldest one that is still in its handshake.
+  Beside 4,500 silent connections and more, 0 of 2 new clients connected before, and 5 of 5 do within 0.1 s. `TestIncompleteHandshakesKeepOutNoClient` shows it.
+  A handshake can still be replaced if, while it runs, more connections arrive than the established ones leave free.
 - **Tests:** `TestClientEvictsStalledHandshake` in `internal/gateway/grpcserver`, and `TestInputIsLimitedUntilTheHandshakeFinishes` in `internal/net/handshake`.

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"container/list"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -61,8 +62,11 @@ type connection struct {
 
 	// partialFrame is the start of a frame, or of the preface, that spans reads.
 	partialFrame []byte
-	// readTime is when the socket last had input, or could not be read.
-	readTime    time.Duration
+	// partialInputCharge is the connection's part of worker.partialInput, which has it at partialInputElement.
+	partialInputCharge  int
+	partialInputElement *list.Element
+	// hasNewFrame is true if the current read has completed a frame.
+	hasNewFrame bool
 	headerTable headerTable
 	// partialHeaders is set between a HEADERS frame and its last CONTINUATION.
 	partialHeaders *headerBlock
@@ -110,7 +114,7 @@ type connection struct {
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
 	return &connection{
 		worker: w, id: w.server.lastConnectionID.Add(1), descriptor: descriptor, session: session,
-		phaseTime: w.now, readTime: w.now, budgets: w.budgets.newShares(),
+		phaseTime: w.now, budgets: w.budgets.newShares(),
 		headerTable: headerTable{maxSize: headerTableSize}, sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
 }
@@ -138,7 +142,6 @@ func (c *connection) handleReadiness() (hasMoreInput bool) {
 	length, err := poller.ReadSocket(c.descriptor, c.worker.readBuffer)
 	switch {
 	case length > 0:
-		c.readTime = c.worker.now
 		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
 		c.worker.options.ThrottleTransfer(length)
@@ -155,9 +158,11 @@ func (c *connection) handleReadiness() (hasMoreInput bool) {
 func (c *connection) consumeSocketData(data []byte) {
 	if c.session == nil {
 		c.consumeInput(data)
-	} else if err := c.session.decrypt(data, c.worker.plaintextBuffer, c.consumeInput); err != nil {
+	} else if err := c.session.decrypt(data, c.worker.recordBuffer, c.worker.plaintextBuffer, c.consumeInput); err != nil {
 		c.close()
 	}
+	c.updatePartialInputCharge()
+	c.worker.limitPartialInput()
 }
 
 // writeBacklog reports whether the socket accepted all of the backlog.
@@ -280,6 +285,8 @@ func (c *connection) close() {
 	c.releaseStreams()
 	c.backlog = nil
 	c.updateBacklogCharge()
+	c.partialFrame, c.partialHeaders = nil, nil // Unanswered calls keep c alive.
+	c.updatePartialInputCharge()
 	delete(c.worker.connections, c.descriptor)
 	c.worker.poller.Remove(c.descriptor)
 	c.worker.eager.removeConnection(c)

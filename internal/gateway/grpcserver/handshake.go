@@ -47,12 +47,10 @@ func waitForInput(socket net.Conn) error {
 
 // adoptSocket completes the handshake and transfers the socket's descriptor to w. It returns io.EOF for a
 // connection that has ended in order: one that sent nothing, or an HTTP/1 request that has been answered.
-func (s *Server) adoptSocket(accepted net.Conn, w *worker) error {
+func (s *Server) adoptSocket(ctx context.Context, accepted net.Conn, w *worker) error {
 	// Closing the original removes it from the runtime's poller; the duplicate stays open.
 	closeSocket := func() { _ = accepted.Close() }
 	defer closeSocket()
-	ctx, cancel := context.WithTimeout(s.acceptContext, s.options.StallTimeout)
-	defer cancel()
 	context.AfterFunc(ctx, closeSocket)
 	if err := waitForInput(accepted); err != nil {
 		return fmt.Errorf("wait for the first byte: %w", err)

@@ -62,7 +62,7 @@ func (c *connection) consumeInput(data []byte) {
 		default:
 			c.fail(http2.ErrCodeProtocol, "invalid connection preface: this port serves only gRPC over HTTP/2")
 		}
-		c.partialFrame = nil
+		c.partialFrame, c.hasNewFrame = nil, true
 	}
 }
 

@@ -203,3 +203,42 @@ func TestStalledUploadGetsAStatus(t *testing.T) {
 	stream := f.openStream(f.ctx, t, f.newClient(t), "Echo")
 	require.EqualError(t, stream.RecvMsg(new([]byte)), errRequestStalled.Error())
 }
+
+func TestIncompleteHandshakesKeepOutNoClient(t *testing.T) {
+	const maxConnections = 4
+	for name, firstBytes := range map[string][]byte{"silent": nil, "stalled": {0x16}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, Options{TLSConfig: newTLSConfig(t), MaxConnections: maxConnections, MaxHandshakes: 2})
+			for range 3 * maxConnections {
+				socket, err := net.Dial("tcp", f.address)
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = socket.Close() })
+				_, _ = socket.Write(firstBytes) // The server may have closed it.
+			}
+			for range maxConnections {
+				_, err := f.invokeMethod(f.newClient(t), "Echo", nil)
+				require.NoError(t, err)
+			}
+			_, err := f.invokeMethod(f.newClient(t), "Echo", nil)
+			require.ErrorContains(t, err, "Unavailable")
+		})
+	}
+}
+
+func TestReadersThatStallTogetherLeaveMemoryForAnotherConnection(t *testing.T) {
+	const responseSize, responseCount = 1 << 20, 64
+	memory := flowcontrol.NewBudget(responseCount * responseSize)
+	w := newManualWorker(t, Options{MessageMemory: memory, StallTimeout: time.Hour})
+	var readers []*unreadClient
+	for range 60 {
+		reader := newUnreadClient(t, w)
+		for isKept := true; isKept; {
+			isKept = reader.queueResponse(responseSize)
+		}
+		readers = append(readers, reader)
+	}
+	require.True(t, newUnreadClient(t, w).queueResponse(responseSize))
+	require.LessOrEqual(t, memory.GetUsed(), int64(firstResponseShare*responseCount*responseSize))
+	require.Zero(t, readers[0].connection.budgets.getLargeResponseBytes())
+	require.False(t, readers[0].queueResponse(responseSize), "the retry of an evicted response")
+}

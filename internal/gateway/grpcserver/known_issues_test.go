@@ -1,17 +1,13 @@
 package grpcserver
 
 import (
-	"errors"
 	"fmt"
-	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
-	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
@@ -42,30 +38,4 @@ func TestKnownIssueOverloadLeavesCallsInTheSocket(t *testing.T) {
 	})
 	// One turn then takes seconds.
 	t.Run("the worker lacks CPU", func(t *testing.T) { expectUnreadCalls(t, Options{}, readBufferSize, 1) })
-}
-
-func TestKnownIssueSilentConnectionsExhaustTheConnectionLimit(t *testing.T) {
-	f := startFixture(t, Options{TLSConfig: newTLSConfig(t), MaxConnections: 1})
-	socket, err := net.Dial("tcp", f.address)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = socket.Close() })
-	require.Eventually(t, func() bool { return f.server.GetConnectionCount() == 1 }, testTimeout, time.Millisecond)
-	_, err = f.invokeMethod(f.newClient(t), "Echo", nil)
-	knownissue.ExpectFailure(t, err, "Unavailable")
-}
-
-func TestKnownIssueReadersThatStallTogetherExhaustTheResponseReserve(t *testing.T) {
-	const responseSize = 1 << 20
-	w := newManualWorker(t, Options{MessageMemory: flowcontrol.NewBudget(64 * responseSize), StallTimeout: time.Hour})
-	for range 60 {
-		reader := newUnreadClient(t, w)
-		for isKept := true; isKept; {
-			isKept = reader.queueResponse(responseSize)
-		}
-	}
-	var violation error
-	if !newUnreadClient(t, w).queueResponse(responseSize) {
-		violation = errors.New("the only response of another connection was dropped")
-	}
-	knownissue.ExpectFailure(t, violation, "was dropped")
 }

@@ -137,7 +137,7 @@ func (c *connection) tryChargeResponse(item *outputItem) bool {
 
 func (c *connection) tryAddResponseBytes(kind memoryKind, size int64) bool {
 	budget := c.budgets[kind]
-	if size > budget.GetHeadroom() && !c.canUseReserve(kind, size) {
+	if size > budget.GetHeadroom() && !c.tryUseReserve(kind, size) {
 		return false
 	}
 	if kind == kindLargeResponses && budget.GetUsed() == 0 {
@@ -147,8 +147,8 @@ func (c *connection) tryAddResponseBytes(kind memoryKind, size int64) bool {
 	return true
 }
 
-// canUseReserve reports whether c may exceed its share of kind by a response of size bytes.
-func (c *connection) canUseReserve(kind memoryKind, size int64) bool {
+// tryUseReserve reports whether c may exceed its share of kind by a response of size bytes.
+func (c *connection) tryUseReserve(kind memoryKind, size int64) bool {
 	memory, share := c.worker.options.MessageMemory, firstResponseShare
 	if ownSize := c.budgets[kind].GetUsed(); ownSize > 0 {
 		if share = lightConnectionShare; ownSize+size > memory.GetLimit()/lightConnectionDivisor {
@@ -156,7 +156,8 @@ func (c *connection) canUseReserve(kind memoryKind, size int64) bool {
 		}
 	}
 	totalSize, isSlowReader := c.worker.server.budgets[kind].GetUsed(), kind == kindLargeResponses && c.worker.now < c.slowReaderEndTime
-	return !isSlowReader && float64(totalSize+size) <= share*float64(totalSize+memory.GetHeadroom())
+	isFree := float64(totalSize+size) <= share*float64(totalSize+memory.GetHeadroom())
+	return !isSlowReader && (isFree || kind == kindLargeResponses && c.tryEvictResponses(size))
 }
 
 func (c *connection) releaseResponse(item *outputItem) {

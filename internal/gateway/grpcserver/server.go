@@ -79,7 +79,7 @@ type Options struct {
 	Logger *slog.Logger
 	// WorkerCount defaults to half of GOMAXPROCS, from 1 to 8.
 	WorkerCount int
-	// MaxConnections defaults to 50,000. Further connections are closed at once.
+	// MaxConnections defaults to 50,000. A further connection replaces one that is in its handshake, or is closed at once.
 	MaxConnections int
 	// MaxHandshakes bounds those between their first byte and their preface. It defaults to 1,024.
 	MaxHandshakes int
@@ -125,6 +125,7 @@ type Server struct {
 	budgets       budgets
 	backlogMemory *flowcontrol.Budget
 	handshakes    *handshake.Limiter
+	pending       pendingConnections
 
 	// connectionCount includes the connections that are still in their handshake.
 	connectionCount  atomic.Int64
@@ -183,7 +184,7 @@ func (s *Server) acceptConnections() {
 			time.Sleep(retryDelay)
 			continue
 		}
-		isFull := s.connectionCount.Add(1) > int64(s.options.MaxConnections)
+		isFull := !s.tryCountConnection()
 		if isFull && time.Since(warningTime) > time.Minute {
 			warningTime = time.Now()
 			s.options.Logger.Warn("refusing client connections; raise --memory-limit or the limit on open files", "limit", s.options.MaxConnections)
@@ -194,16 +195,30 @@ func (s *Server) acceptConnections() {
 			continue
 		}
 		w := s.workers[index%len(s.workers)]
+		ctx, cancel := context.WithTimeout(s.acceptContext, s.options.StallTimeout)
+		removeConnection := s.pending.addConnection(cancel)
 		s.acceptGroup.Go(func() {
-			err := s.adoptSocket(socket, w)
+			defer cancel()
+			err := s.adoptSocket(ctx, socket, w)
 			if err != nil {
 				s.connectionCount.Add(-1)
 			}
-			if err != nil && !errors.Is(err, io.EOF) {
+			if removeConnection(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(ctx.Err(), context.Canceled) {
 				s.options.Logger.Info("refused a client connection", "client", socket.RemoteAddr().String(), "error", err)
 			}
 		})
 	}
+}
+
+// tryCountConnection adds a connection to connectionCount, and reports whether that is within the limit.
+func (s *Server) tryCountConnection() bool {
+	isFull := func() bool { return s.connectionCount.Load() > int64(s.options.MaxConnections) }
+	for s.connectionCount.Add(1); isFull(); {
+		if !s.pending.evictOldest() {
+			return !isFull()
+		}
+	}
+	return true
 }
 
 // GetConnectionCount returns the number of open client connections.

@@ -35,6 +35,7 @@ type tlsSession struct {
 	net.Conn
 	connection    *tls.Conn
 	certificate   *x509.Certificate
+	buffers       tlsBuffers
 	isDetached    bool
 	input, output []byte
 }
@@ -42,6 +43,7 @@ type tlsSession struct {
 func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (*tlsSession, error) {
 	session := &tlsSession{Conn: socket}
 	session.connection = tls.Server(session, config)
+	session.buffers = findTLSBuffers(session.connection)
 	if err := session.connection.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
@@ -74,11 +76,13 @@ func (s *tlsSession) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// decrypt passes the plaintext of every complete record to consume, by way of scratch.
-func (s *tlsSession) decrypt(ciphertext, scratch []byte, consume func([]byte)) error {
+// decrypt passes the plaintext of every complete record to consume, by way of recordBuffer and scratch.
+func (s *tlsSession) decrypt(ciphertext, recordBuffer, scratch []byte, consume func([]byte)) error {
 	// Replies to key updates wait in output for the next write.
 	const maxPendingOutput = 64 << 10
 	s.input = ciphertext
+	s.buffers.borrowBuffer(recordBuffer)
+	defer s.buffers.returnBuffer()
 	for {
 		length, err := s.connection.Read(scratch)
 		consume(scratch[:length])
@@ -91,6 +95,11 @@ func (s *tlsSession) decrypt(ciphertext, scratch []byte, consume func([]byte)) e
 			return err
 		}
 	}
+}
+
+// getRetainedSize returns the memory of the session's buffers between two calls of decrypt.
+func (s *tlsSession) getRetainedSize() int {
+	return s.buffers.records.Cap() + s.buffers.handshake.Cap() + cap(s.output)
 }
 
 // encrypt appends the records for plaintext to buffer.

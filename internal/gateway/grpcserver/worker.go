@@ -60,17 +60,18 @@ type worker struct {
 	// isBorrowed is true during runBorrowed.
 	isBorrowed bool
 	// now advances by one interval in each sweep, so that a pause of the server does not count against its clients.
-	now     time.Duration
-	tick    workerTick
-	eager   eagerSet
-	budgets budgets
+	now          time.Duration
+	tick         workerTick
+	eager        eagerSet
+	budgets      budgets
+	partialInput partialInputSet
 
 	// These buffers and decoders serve one connection at a time and hold nothing between turns.
-	readBuffer, plaintextBuffer   []byte
-	writeBuffer, ciphertextBuffer []byte
-	frameReader                   bytes.Reader
-	framer                        *http2.Framer
-	headerDecoder                 *headerDecoder
+	readBuffer, recordBuffer, plaintextBuffer []byte
+	writeBuffer, ciphertextBuffer             []byte
+	frameReader                               bytes.Reader
+	framer                                    *http2.Framer
+	headerDecoder                             *headerDecoder
 
 	// refusal is set from Stream.Refuse to the end of the current frame.
 	refusal     Refusal
@@ -84,7 +85,7 @@ func newWorker(server *Server, sockets, eagerSockets *poller.Poller) *worker {
 		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize), budgets: server.budgets.newBuffers(),
 	}
 	if w.options.TLSConfig != nil {
-		w.plaintextBuffer = make([]byte, maxFrameSize)
+		w.recordBuffer, w.plaintextBuffer = make([]byte, 2*readBufferSize), make([]byte, maxFrameSize)
 	}
 	w.framer, w.headerDecoder = http2.NewFramer(nil, &w.frameReader), newHeaderDecoder(w.handler)
 	return w
@@ -266,7 +267,6 @@ func (w *worker) scheduleSweep() {
 			for _, c := range w.connections {
 				c.checkTimeouts()
 			}
-			w.closeStalledFrames()
 			w.eager.expireConnections()
 			w.scheduleSweep()
 		})

@@ -47,8 +47,11 @@ func NewLimiter(slotCount int) *Limiter {
 
 // Admit waits for a slot for socket. If ctx ends first, it closes socket and returns net.ErrClosed.
 func (l *Limiter) Admit(ctx context.Context, socket net.Conn) (*Conn, error) {
-	l.admissionLock <- struct{}{}
-	defer func() { <-l.admissionLock }()
+	select {
+	case l.admissionLock <- struct{}{}:
+		defer func() { <-l.admissionLock }()
+	case <-ctx.Done():
+	}
 	c := &Conn{Conn: socket, limiter: l}
 	for ctx.Err() == nil {
 		delay := l.tryAcquireSlot(c)

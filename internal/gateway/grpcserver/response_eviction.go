@@ -1,0 +1,58 @@
+package grpcserver
+
+import (
+	"cmp"
+	"slices"
+)
+
+// tryEvictResponses frees size bytes of large responses for c by ending calls of other connections of its worker, and reports whether
+// it has. Connections that stop reading together can fill the reserve before any of them counts as a slow reader.
+//
+// A connection that loses its last response counts as one. Its retry thus evicts no other, and transfers still finish if
+// all clients are slow.
+func (c *connection) tryEvictResponses(size int64) bool {
+	w := c.worker
+	holders, targetSize := c.listEvictableHolders(size), w.budgets.getLargeResponseBytes()-size
+	for _, holder := range holders {
+		// The newest calls have transferred least.
+		for index := len(holder.streams.entries) - 1; index >= 0 && w.budgets.getLargeResponseBytes() > targetSize; index-- {
+			if stream := holder.streams.entries[index].stream; stream != nil && stream.hasEvictableResponse() {
+				holder.resetStalledStream(stream)
+				index = min(index, len(holder.streams.entries))
+			}
+		}
+		if holder.budgets.getLargeResponseBytes() == 0 {
+			holder.slowReaderEndTime = w.now + w.options.StallTimeout
+		}
+	}
+	return w.budgets.getLargeResponseBytes() <= targetSize
+}
+
+// listEvictableHolders returns the fewest connections that together hold size bytes of large responses, or nil. Each holds more than
+// c will, unless c holds nothing. Among equals it selects those that have transferred nothing for longest.
+func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
+	minSize := c.budgets.getLargeResponseBytes()
+	if minSize > 0 {
+		minSize += size
+	}
+	for _, other := range c.worker.connections {
+		if other.budgets.getLargeResponseBytes() > minSize {
+			holders = append(holders, other)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *connection) int {
+		return cmp.Or(cmp.Compare(b.budgets.getLargeResponseBytes(), a.budgets.getLargeResponseBytes()), cmp.Compare(a.dataTime, b.dataTime), cmp.Compare(a.id, b.id))
+	})
+	for index, holder := range holders {
+		if size -= holder.budgets.getLargeResponseBytes(); size <= 0 {
+			return holders[:index+1]
+		}
+	}
+	return nil
+}
+
+func (s *Stream) hasEvictableResponse() bool {
+	return len(s.queue) > 0 && !s.HasOwnLimits && s.queue[0].size > MaxSmallMessageSize
+}
+
+func (b *budgets) getLargeResponseBytes() int64 { return b[kindLargeResponses].GetUsed() }
