@@ -40,7 +40,10 @@ type listBuffer struct {
 	count        int64
 	// responseSizes has the payload.GetResponseSize of each of keyValues, if a page takes several scans.
 	responseSizes []int
-	// byteCount is the size of keyValues, plus the limit of an open scan.
+	// The array of keyValues may still hold discardedCount earlier keys with discardedBytes.
+	discardedCount int
+	discardedBytes int64
+	// byteCount is the size of keyValues, plus discardedBytes and the limit of an open scan.
 	byteCount int64
 	// targetLength is the length of keyValues that covers the next page.
 	targetLength        int64
@@ -144,8 +147,12 @@ func (b *listBuffer) serveRequests() {
 
 func (b *listBuffer) discardKeysBefore(key string) {
 	length := sort.Search(len(b.keyValues), func(index int) bool { return b.keyValues[index].Key >= key })
-	b.addBytes(-measureKeyValues(b.keyValues[:length]))
-	b.keyValues = b.keyValues[length:] // Replies that wait for the pacer share the array.
+	b.discardedCount, b.discardedBytes = b.discardedCount+length, b.discardedBytes+measureKeyValues(b.keyValues[:length])
+	// Replies that wait for the pacer share the array, so only a copy can release its values.
+	if b.keyValues = b.keyValues[length:]; b.discardedCount >= len(b.keyValues) {
+		b.addBytes(-b.discardedBytes)
+		b.keyValues, b.discardedCount, b.discardedBytes = append([]domain.KeyValue(nil), b.keyValues...), 0, 0
+	}
 	b.responseSizes = b.responseSizes[min(length, len(b.responseSizes)):]
 	if b.query.Span.Start, b.targetLength = key, b.targetLength-int64(length); !failpoint.IsEnabled("next-page-keeps-count") {
 		b.count -= int64(length)

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,5 +125,23 @@ func TestBufferedRepliesEqualThoseOfScans(t *testing.T) {
 		c.RunFor(listBufferTimeout)
 		require.Empty(t, service.listBuffers)
 		require.Zero(t, service.listBufferBytes)
+	}
+}
+
+func TestListBufferIsChargedForTheValuesThatItRetains(t *testing.T) {
+	const keyCount, valueSize = 100, 1000
+	b := &listBuffer{replica: &replica{service: &Service{}}, keyValues: make([]domain.KeyValue, keyCount)}
+	var values []weak.Pointer[byte]
+	for index := range b.keyValues {
+		b.keyValues[index] = domain.KeyValue{Key: strconv.Itoa(keyCount + index), Value: make([]byte, valueSize)}
+		values = append(values, weak.Make(&b.keyValues[index].Value[0]))
+	}
+	b.addBytes(measureKeyValues(b.keyValues))
+	for index := 0; index < keyCount; index += 10 {
+		b.discardKeysBefore(strconv.Itoa(keyCount + index))
+		runtime.GC()
+		values = slices.DeleteFunc(values, func(value weak.Pointer[byte]) bool { return value.Value() == nil })
+		require.GreaterOrEqual(t, b.byteCount, int64(len(values)*valueSize))
+		require.LessOrEqual(t, b.byteCount, 2*measureKeyValues(b.keyValues))
 	}
 }
