@@ -45,6 +45,7 @@ type Cache struct {
 	// historyMutex guards histories, which has the enabled ones, and is acquired before History.mutex.
 	historyMutex sync.Mutex
 	histories    []*History
+	historyCount atomic.Int64
 	// historySize is the part of size that they take, and historyClock the sum of all its increases.
 	historySize, historyClock atomic.Int64
 }

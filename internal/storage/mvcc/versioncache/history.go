@@ -74,6 +74,7 @@ func (h *History) SetEnabled(isEnabled bool) {
 	} else {
 		h.dropSlabs(len(h.slabs))
 	}
+	c.historyCount.Store(int64(len(c.histories)))
 }
 
 // DiscardChanges drops at least the changes below revision.
@@ -157,13 +158,21 @@ func (h *History) getOpenSlab(size int, revision domain.Revision) (slab *history
 		}
 		added.after, added.records = slab.getRevisionBefore(len(slab.records)), make([]changeRecord, 0, len(slab.records)*9/8)
 	}
-	if added.lastUse = h.cache.historyClock.Load(); size > h.cache.slabSize {
+	added.lastUse = h.cache.historyClock.Load()
+	if size = max(size, h.cache.getHistorySlabSize()); size != h.cache.slabSize {
 		added.data = make([]byte, 0, size)
 	} else {
 		added.data = h.cache.takeSlab()[:0]
 	}
 	h.slabs = append(h.slabs, added)
 	return &h.slabs[len(h.slabs)-1], 0
+}
+
+// getHistorySlabSize leaves each history minHistorySlabCount slabs in a full cache. If their open slabs did not fit,
+// every write would allocate one and drop another.
+func (c *Cache) getHistorySlabSize() int {
+	const minHistorySlabCount = 2
+	return min(c.slabSize, int(c.capacity/idleHistoryDivisor/minHistorySlabCount/max(c.historyCount.Load(), 1)))
 }
 
 // limitHistories drops the first slab of the history in which that has been unused for longest, while the cache is nearly full.
