@@ -35,12 +35,20 @@ type attributeReader struct {
 	cost int
 }
 
-// readAttribute returns the attribute in the current and in the previous version of event.
-func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey) *[2]etcdwire.AttributeValue {
+// findAttribute returns nil unless event has cached key.
+func findAttribute(event *etcdwire.Event, key attributeKey) *[2]etcdwire.AttributeValue {
 	for index := range event.Attributes {
 		if cached := &event.Attributes[index]; cached.Key == key {
 			return &cached.Values
 		}
+	}
+	return nil
+}
+
+// readAttribute returns the attribute in the current and in the previous version of event.
+func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey) *[2]etcdwire.AttributeValue {
+	if cached := findAttribute(event, key); cached != nil {
+		return cached
 	}
 	if len(event.Attributes) >= maxCachedAttributeCount {
 		return &unknownValues
@@ -64,8 +72,8 @@ func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey)
 
 func (r *attributeReader) parseAttribute(objectKey string, version *domain.KeyValue, side int, key attributeKey) etcdwire.AttributeValue {
 	view := &r.views[side]
-	if r.versions[side] != version {
-		r.versions[side], r.cost = version, r.cost+etcdwire.GetKeyValueSize(version)/parsedBytesPerCost
+	if r.cost += etcdwire.GetKeyValueSize(version) / parsedBytesPerCost; r.versions[side] != version {
+		r.versions[side] = version
 		*view = r.viewers[side].ReadView(objectKey, version.Value)
 	}
 	value, presence := view.GetAttribute(key.Value().Attribute)
@@ -123,6 +131,8 @@ type hintFilter struct {
 	// keys has an element for each requirement.
 	keys       []attributeKey
 	membership indexMembership
+	// awaitedEvent is set while the watcher is in the attributeQueue.
+	awaitedEvent *etcdwire.Event
 }
 
 func newHintFilter(hint *selector.Hint) *hintFilter {
@@ -153,12 +163,13 @@ func (w *watcher) matchEvent(event *etcdwire.Event) bool {
 }
 
 // selectMatches returns the matches among the events of the log from index start to end, and their size. It ends
-// between revisions, after maxSize or maxStepCost.
+// between revisions, after maxSize or maxStepCost, or before an event that is too large for the loop. The first revision has no such limit.
 func (w *watcher) selectMatches(start int, maxSize int64) (matches []*etcdwire.Event, size int64, end int) {
 	log, reader, membership := &w.topic.Log, &w.topic.hub.attributes, &w.filter.membership
 	maxCost := reader.cost + maxStepCost
 	for end = membership.findCandidate(log, start); end < len(log.Events); end = membership.findCandidate(log, end+1) {
-		if end > start && (size >= maxSize || reader.cost >= maxCost) && log.GetRevision(end) != log.GetRevision(end-1) {
+		if end > start && log.GetRevision(end) != log.GetRevision(end-1) &&
+			(size >= maxSize || reader.cost >= maxCost || w.topic.hub.isTooLargeForLoop(log.Events[end], w.filter.keys...)) {
 			break
 		}
 		if reader.cost += 1 + len(membership.bucketKeys); w.matchEvent(log.Events[end]) {

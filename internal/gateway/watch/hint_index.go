@@ -17,7 +17,8 @@ import (
 //
 // Invariants:
 //   - Each watcher of the topic is either in unindexed, or in the buckets of all values of one requirement.
-//   - Each event of the log above attributeIndex.indexedAfter is in the revisions of its current and its previous value.
+//   - Each event of the log above attributeIndex.indexedAfter is in the revisions of its current and its previous value, or of
+//     the unknown value.
 type hintIndex struct {
 	unindexed []*watcher
 	// attributes are in the order of their creation. None is empty.
@@ -158,7 +159,10 @@ func (a *attributeIndex) indexEvents(concerned []*watcher, t *topic, firstIndex 
 	a.eventCount += len(t.Log.Events) - firstIndex
 	visited := map[*list.List]bool{nil: true}
 	for _, event := range t.Log.Events[firstIndex:] {
-		values := t.hub.attributes.readAttribute(event, a.key)
+		values := &unknownValues
+		if !t.hub.isTooLargeForLoop(event, a.key) {
+			values = t.hub.attributes.readAttribute(event, a.key)
+		}
 		for position, side := range listSides(event) {
 			if position > 0 && values[0].Presence == values[1].Presence && bytes.Equal(values[0].Value, values[1].Value) {
 				break

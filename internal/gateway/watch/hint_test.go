@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,8 +67,11 @@ func (m *model) drawHint() *selector.Hint {
 }
 
 func TestHintedWatchesReceiveExactlyTheirEvents(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		m := newModel(t, seed, Options{BufferBytes: []int64{0, 64 << 10}[seed%2], ProgressInterval: 50 * time.Millisecond})
+		if seed >= 20 {
+			m.gateway.Loop.Tuning.Watches.MaxLoopParseBytes = 100 * int(seed%5)
+		}
 		if seed%3 > 0 {
 			m.addDefaultIndexes()
 			m.declineProbability, m.maxReplyEventCount = 0.05, 20
@@ -134,6 +138,28 @@ func TestEventCostIsIndependentOfOtherNodesWatches(t *testing.T) {
 		costs[watchCount] = m.hub.attributes.cost
 	}
 	require.Equal(t, costs[2], costs[1000])
+}
+
+func TestAttributesOfLargeObjectsAreReadOffTheLoop(t *testing.T) {
+	const nodeCount = 8
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	for node := range nodeCount {
+		hint := newNodeHint(node)
+		for index := range selector.MaxRequirementCount - 1 {
+			hint.Requirements = append(hint.Requirements, selector.Requirement{Attribute: kubeobject.Attribute{IsLabel: true, Name: fmt.Sprint(index)}, MatchesAbsent: true})
+		}
+		c.create(Request{Span: typeSpan, Hint: hint})
+	}
+	m.RunFor(settleTime)
+	value := payload.Encode(fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Pod","metadata":{"labels":{%s"a":""}},"spec":{"nodeName":"1"}}`, strings.Repeat(`"":"",`, 100_000)))
+	m.commitChange(2, nil, encodePod(1, 0))
+	m.commitChange(2, value, value)
+	m.commitChange(2, encodePod(2, 0), nil)
+	m.RunFor(time.Second)
+	c.requireComplete()
+	require.EqualValues(t, 3, m.hub.statistics.DeliveredEvents)
+	require.Less(t, m.hub.attributes.cost, maxStepCost)
 }
 
 const resumedEventCount, resumedWatchCount = 2000, 200

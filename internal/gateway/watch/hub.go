@@ -181,11 +181,12 @@ type Hub struct {
 	// windowBytes is the sum of all windows, which count each response in full.
 	windowBytes int64
 	// streams holds the open streams.
-	streams     list.List
-	fetcher     *RevisionFetcher
-	watchMemory *watchMemory
-	timeline    revisionTimeline
-	attributes  attributeReader
+	streams        list.List
+	fetcher        *RevisionFetcher
+	watchMemory    *watchMemory
+	timeline       revisionTimeline
+	attributes     attributeReader
+	attributeQueue attributeQueue
 	// indexedReplays has a token for each indexed replay that may open.
 	indexedReplays flowcontrol.TokenBucket
 }

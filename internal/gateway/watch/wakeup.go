@@ -27,6 +27,8 @@ func (w *watcher) hasWakeup() bool {
 		return w.memory.queue != nil
 	case stateAwaitingCompaction:
 		return w.isFetchingCompaction
+	case stateAwaitingAttributes:
+		return w.topic.hub.attributeQueue.isReading
 	case statePaced:
 		return w.pace.timer.IsPending()
 	default:

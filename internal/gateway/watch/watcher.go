@@ -23,6 +23,8 @@ const (
 	stateAwaitingMemory
 	// stateAwaitingCompaction waits for compactionFetch.
 	stateAwaitingCompaction
+	// stateAwaitingAttributes waits in the attributeQueue.
+	stateAwaitingAttributes
 	// statePaced waits for the pace timer.
 	statePaced
 	// stateSending lasts for one call of resume. It keeps getPosition exact while responses are sent.
@@ -184,6 +186,10 @@ func (w *watcher) sendEvents(start int) {
 	if first, revision := log.Events[start], log.GetRevision(start); revision < w.compactRevision ||
 		(revision == w.compactRevision && w.position+1 < revision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
 		w.expire(w.compactRevision)
+		return
+	}
+	if w.filter != nil && w.topic.hub.isTooLargeForLoop(log.Events[start], w.filter.keys...) {
+		w.awaitAttributes(log.Events[start])
 		return
 	}
 	events, size, end := w.selectEvents(start)

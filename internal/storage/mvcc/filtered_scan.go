@@ -14,6 +14,8 @@ import (
 const (
 	// maxExaminedBytes bounds the decompressed values that one filtered read examines. It admits a full block of pods.
 	maxExaminedBytes = 16 << 20
+	// Each requirement may need a pass over a value, which therefore counts once for each requirementsPerExamination.
+	requirementsPerExamination = 4
 	// A batch of candidates ends at maxBatchCount keys, or at maxBatchBytes of stored values.
 	maxBatchCount, maxBatchBytes = 1024, 2 << 20
 	// maxIndexSeekCount bounds the candidates that one read takes from an index, of which many may not be live.
@@ -42,7 +44,8 @@ type matchScanner struct {
 
 type candidate struct {
 	domain.KeyValue
-	isMatch bool
+	// isSkipped is set instead of isMatch for a value beyond maxExaminedBytes.
+	isMatch, isSkipped bool
 }
 
 // readMatches sets the KeyValues, HasMore, ResumeKey and SplitKeys of the reply.
@@ -155,9 +158,13 @@ func (m *matchScanner) testCachedValues() {
 
 func (m *matchScanner) testValue(index int, value []byte, _ domain.RequestID) {
 	tested := &m.batch[index]
+	// A batch can decompress to twenty times its size. The first candidate ensures progress.
+	if tested.isSkipped = m.examinedBytes >= maxExaminedBytes && m.examinedCount+index > 0; tested.isSkipped {
+		return
+	}
 	view := m.viewer.ReadView(tested.Key, value)
 	decodedLength, _ := payload.GetDecodedLength(value) // A damaged value matches, and the caller verifies it.
-	m.examinedBytes += len(tested.Key) + decodedLength
+	m.examinedBytes += len(tested.Key) + decodedLength*max(len(m.request.Hint.Requirements)/requirementsPerExamination, 1)
 	if tested.isMatch = m.request.Hint.MatchView(&view); tested.isMatch && !m.request.KeysOnly {
 		tested.Value = m.loader.values.copyBytes(value)
 	}
@@ -167,14 +174,14 @@ func (m *matchScanner) isFull() bool {
 	return int64(len(m.reply.KeyValues)) >= m.request.Limit || m.remainingBytes <= 0
 }
 
-// finishBatch moves the matches of the batch to the reply. It returns errPageComplete if one does not fit.
+// finishBatch moves the matches of the batch to the reply. It returns errPageComplete if one does not fit or was skipped.
 func (m *matchScanner) finishBatch() error {
 	m.testCachedValues()
 	if err := m.loader.visitValues(m.testValue); err != nil {
 		return err
 	}
 	for index := range m.batch {
-		if tested := &m.batch[index]; tested.isMatch && m.isFull() {
+		if tested := &m.batch[index]; tested.isSkipped || tested.isMatch && m.isFull() {
 			m.reply.ResumeKey = tested.Key
 			return errPageComplete
 		} else if tested.isMatch {

@@ -69,3 +69,26 @@ func TestFilteredScanReturnsMatchesInBoundedSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestFilteredScanOfCompressibleValuesEndsAtItsLimit(t *testing.T) {
+	const keyCount, valueSize = 12, 1 << 20
+	h := &historyWriter{testStore: openTestStore(t, 0)}
+	object := fmt.Appendf(nil, `{"apiVersion":"v1","kind":"Pod","metadata":{},"spec":{"nodeName":"n0","padding":"%s"}}`, make([]byte, valueSize))
+	for index := range keyCount {
+		key := formatEventKey(index)
+		h.revision++
+		h.runWriter(func(w *Writer) error {
+			return appendValue(w, key, h.revision, payload.EncodeWithChecksum(key, object), 0)
+		})
+	}
+	hint := &selector.Hint{Requirements: slices.Repeat(nodeHint.Requirements, selector.MaxRequirementCount)}
+	request, matchCount := wire.ScanRequest{Span: keyspace.NewPrefixSpan("/r/events/"), Revision: h.revision, Hint: hint, Limit: keyCount}, 0
+	for hasMore := true; hasMore; {
+		reply, err := h.Scan(&request)
+		require.NoError(t, err)
+		require.NotEmpty(t, reply.KeyValues)
+		require.LessOrEqual(t, (len(reply.KeyValues)-1)*valueSize*selector.MaxRequirementCount, requirementsPerExamination*maxExaminedBytes)
+		hasMore, matchCount, request.Span.Start = reply.HasMore, matchCount+len(reply.KeyValues), reply.ResumeKey
+	}
+	require.Equal(t, keyCount, matchCount)
+}
