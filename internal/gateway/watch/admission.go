@@ -113,7 +113,7 @@ func (t *topic) awaitsShardOrClient() bool {
 // or a client, it keeps the oldest that needs history and the oldest that needs none, which the watchers of the others share.
 func (a *admission) deferStalledTopics(now time.Duration) {
 	var stalled []*topic
-	for _, t := range a.hub.topics {
+	for _, t := range a.hub.listActiveTopics() {
 		switch {
 		case t.lastCurrentTime > 0 || t.admission.hasStartedLive:
 			// Its watchers must not wait for a replay after the outage.
@@ -141,7 +141,7 @@ func (a *admission) deferStalledTopics(now time.Duration) {
 // admitDeferredTopics starts at most one replay for each span.
 func (a *admission) admitDeferredTopics() {
 	isVisited := map[keyspace.Span]bool{}
-	for _, t := range a.hub.topics {
+	for _, t := range a.hub.listActiveTopics() {
 		if t.awaitsSources() && !isVisited[t.span] {
 			isVisited[t.span] = true
 			a.admitReplay(t.span)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
-	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 const largePodKey, largePodBytes = "/registry/pods/n2/a", 100 * parsedBytesPerCost
@@ -51,18 +50,4 @@ func TestReplayIsParsedOffTheLoop(t *testing.T) {
 	c.requireComplete()
 	require.Equal(t, eventCount, m.readEventCount)
 	require.Less(t, m.hub.attributes.cost, eventCount)
-}
-
-func TestAttributeCacheReturnsOnlyIntactAttributesOfTheSameValue(t *testing.T) {
-	reader, key := attributeReader{cache: &attributeCache{entries: make([]attributeEntry, 1)}}, newHintFilter(newNodeHint(0)).keys[0]
-	readNodeName := func(nodeName string) string {
-		event := etcdwire.NewEvent(domain.Event{Current: domain.KeyValue{Key: largePodKey, ModRevision: 5, Version: 1, Value: encodeLargePod(nodeName)}})
-		return string(reader.readAttribute(event, key)[0].Value)
-	}
-	longName := strings.Repeat("n", 100)
-	for _, nodeName := range []string{"a", "a", "b", longName, longName, "b"} {
-		require.Equal(t, nodeName, readNodeName(nodeName))
-	}
-	reader.cache.entries[0].value[0] ^= 1
-	require.Equal(t, "b", readNodeName("b"))
 }

@@ -25,7 +25,7 @@ func (h *Hub) evictLargestTopics() {
 		return
 	}
 	assembling := h.selectAssemblingTopic()
-	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool {
+	topics := slices.DeleteFunc(h.listActiveTopics(), func(t *topic) bool {
 		return t.GetSize() == 0 || (t.isSuspended() && h.eventMemory.GetUsed() <= minReplayBytes)
 	})
 	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.GetSize(), a.GetSize()) })
@@ -49,7 +49,7 @@ func (h *Hub) evictLargestTopics() {
 func (h *Hub) evictStalledTopics(now time.Duration) {
 	remainingBytes := max(int64(maxStalledShare*float64(h.eventMemory.GetLimit())), minReplayBytes)
 	assembling := h.selectAssemblingTopic()
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		switch {
 		case t.GetUnmergedBytes() == 0 || t.Log.Through > t.stallStart.revision:
 			t.stallStart = revisionSample{now, t.Log.Through}
@@ -65,7 +65,7 @@ func (h *Hub) evictStalledTopics(now time.Duration) {
 // selectAssemblingTopic returns the one topic that may keep a part of its next revision, or nil. It prefers one that
 // waits for no slow read.
 func (h *Hub) selectAssemblingTopic() (selected *topic) {
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		switch {
 		case t.GetUnmergedBytes() == 0 || !slices.ContainsFunc(t.sources, (*source).lacksNextRevision) || !slices.ContainsFunc(t.sources, (*source).hasNextRevision):
 		case t.slowShard == nil && !slices.ContainsFunc(t.sources, (*source).awaitsSlowRead):

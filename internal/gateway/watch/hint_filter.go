@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/attributecache"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
@@ -22,17 +23,28 @@ const (
 	// A watcher examines events for about maxStepCost before it lets the loop run. An event costs 1 for each
 	// lookup, and 1 for each parsedBytesPerCost that are parsed or hashedBytesPerCost that are hashed.
 	maxStepCost, parsedBytesPerCost, hashedBytesPerCost = 1 << 14, 64, 1024
+	// The cache of attributes takes 1/attributeBufferShare of Options.BufferBytes, and at most maxAttributeCacheBytes.
+	attributeBufferShare, maxAttributeCacheBytes = 16, 16 << 20
 )
 
 // attributeReader extracts attributes from events, each once for all topics and watchers. It is not safe for concurrent use.
 type attributeReader struct {
-	cache *attributeCache
+	cache *attributecache.Cache
 	// views are those of the last current and the last previous version that were parsed, which are in versions.
 	versions [2]*domain.KeyValue
 	viewers  [2]payload.Viewer
 	views    [2]kubeobject.View
 	// cost grows with all work on hints.
 	cost int
+}
+
+// openAttributeCache allocates the cache for the first hint.
+func (h *Hub) openAttributeCache() {
+	if h.attributes.cache == nil {
+		size := min(h.options.BufferBytes/attributeBufferShare, maxAttributeCacheBytes)
+		h.attributes.cache = attributecache.New(size)
+		h.cachedValues.Add(size)
+	}
 }
 
 // findAttribute returns nil unless event has cached key.
@@ -58,13 +70,8 @@ func (r *attributeReader) readAttribute(event *etcdwire.Event, key attributeKey)
 		if len(version.Value) == 0 {
 			continue
 		}
-		tag, entry := r.cache.locateEntry(key, version)
-		value, isFound := r.cache.getValue(tag, entry)
-		if r.cost += 1 + len(payload.GetFingerprint(version.Value))/hashedBytesPerCost; !isFound {
-			value = r.parseAttribute(event.Current.Key, version, side, key)
-			r.cache.setValue(tag, entry, value)
-		}
-		added.Values[side] = value
+		r.cost += 1 + len(payload.GetFingerprint(version.Value))/hashedBytesPerCost
+		added.Values[side] = r.cache.LoadValue(key.Value(), version, func() etcdwire.AttributeValue { return r.parseAttribute(event.Current.Key, version, side, key) })
 	}
 	event.Attributes = append(event.Attributes, added)
 	return &event.Attributes[len(event.Attributes)-1].Values

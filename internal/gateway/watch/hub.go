@@ -145,8 +145,10 @@ type Hub struct {
 	// topics and feeds are in creation order, which keeps iteration deterministic.
 	topics       []*topic
 	topicsBySpan map[keyspace.Span][]*topic
-	admission    *admission
-	feeds        []*feed
+	// openedTopicCount is the number of topics that have opened since the last maintenance run.
+	openedTopicCount int
+	admission        *admission
+	feeds            []*feed
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
 	feedIndex     keyspace.SpanIndex[*feed]
@@ -169,7 +171,7 @@ type Hub struct {
 	statistics   Statistics
 	// buffers is the parent of the budgets of events, cached values and sources. It has no limit of its own.
 	buffers *flowcontrol.Budget
-	// eventMemory is charged by events, and cachedValues by the valueCache of each feed and by the attributeCache.
+	// eventMemory is charged by events, and cachedValues by the valueCache of each feed and by the cache of attributes.
 	eventMemory, cachedValues *flowcontrol.Budget
 	events                    *merge.Pool
 	// unread is the parent of each stream's window. It counts each of sharedEvents once.
@@ -285,7 +287,7 @@ func (h *Hub) handleState(state *cluster.State) {
 }
 
 func (h *Hub) markChanged(t *topic) {
-	if !t.isChanged {
+	if t.endIdleState(); !t.isChanged {
 		t.isChanged = true
 		h.changedTopics = append(h.changedTopics, t)
 		h.scheduleMerge()
@@ -316,10 +318,11 @@ func (h *Hub) runMaintenance() {
 	const maxReplacementsPerRun = 64
 	now := h.loop.GetTime()
 	h.endStalledStreams(now)
+	h.activateUnusedTopics()
 	h.closeUnusedTopics()
 	h.admission.deferStalledTopics(now)
 	h.admission.admitDeferredTopics()
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		if t.isCurrent() {
 			t.lastCurrentTime, t.hasExcessOverlap, t.replay = now, false, newReplayState(0)
 		}
@@ -349,4 +352,7 @@ func (h *Hub) runMaintenance() {
 	h.feeds = slices.DeleteFunc(h.feeds, func(f *feed) bool { return f.isClosed })
 	h.monitorNodes()
 	h.sampleLag(now)
+	for _, t := range h.listActiveTopics() {
+		t.updateIdleState(now)
+	}
 }

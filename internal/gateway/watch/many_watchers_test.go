@@ -3,10 +3,13 @@ package watch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
@@ -62,4 +65,28 @@ func TestPacedWatchersDecodeTheLastEventOnce(t *testing.T) {
 			event.Shared.Current.Value = nil // A second decoding would find no protobuf value.
 		}
 	})
+}
+
+func TestMaintenanceSkipsIdleTopicsAndClosesThemInSteps(t *testing.T) {
+	const watchCount = 2*maxIdleClosesPerRun + 1
+	m := newModel(t, 1, Options{})
+	m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+	c, padding := m.openClient(), strings.Repeat("k", 4000) // Long keys widen the feed, which keeps the model fast.
+	formatKey := func(index int) string { return fmt.Sprint(getNamespacePrefix(1), index, padding[:max(4000-index, 0)]) }
+	for index := range watchCount {
+		c.create(Request{Span: keyspace.NewKeySpan(formatKey(index))})
+	}
+	m.RunFor(time.Second)
+	require.Empty(t, m.hub.listActiveTopics())
+	m.commit(false, formatKey(7))
+	m.RunFor(settleTime)
+	require.Len(t, m.hub.listActiveTopics(), 1)
+	m.RunFor(4 * logRetention)
+	require.Empty(t, m.hub.listActiveTopics())
+	require.Equal(t, 1, c.watches[7].eventCount)
+	m.gateway.Run(c.stream.Close)
+	for _, remainingCount := range []int{maxIdleClosesPerRun + 1, 1, 0} {
+		m.RunFor(maintenanceInterval)
+		require.Len(t, m.hub.topics, remainingCount)
+	}
 }

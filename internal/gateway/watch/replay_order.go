@@ -67,7 +67,7 @@ func (s *source) recordContention() {
 // orderReplays decides which replays are postponed.
 func (h *Hub) orderReplays() {
 	var queue []*topic
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		if t.replay.readBytes >= h.loop.Tuning.Watches.LongReplayBytes && t.isBehind() && !t.hasExcessOverlap {
 			queue = append(queue, t)
 		} else {

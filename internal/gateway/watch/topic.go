@@ -47,6 +47,8 @@ type topic struct {
 	hasProgressWaiters bool
 	// isChanged is true while the topic is in hub.changedTopics, and isQueued while it is in a readScheduler.
 	isChanged, isQueued bool
+	// isIdle is true while maintenance skips the topic.
+	isIdle bool
 	// slowShard is set while the topic is queued at slowShardElement of its waiters.
 	slowShard        *slowShard
 	slowShardElement *list.Element

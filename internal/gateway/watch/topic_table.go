@@ -61,6 +61,7 @@ func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
 func (h *Hub) addTopic(span keyspace.Span, position domain.Revision, transition topicTransition) *topic {
 	opened := h.createTopic(span, position)
 	h.topicsBySpan[span] = append(h.topicsBySpan[span], opened)
+	h.topicsBySpan[span][0].endIdleState()
 	if opened.changeState(transition); len(h.topicsBySpan[span]) > 2 {
 		h.scheduleCombination()
 	}
@@ -77,7 +78,7 @@ func (h *Hub) createTopic(span keyspace.Span, position domain.Revision) *topic {
 		hub: h, span: span, Merger: h.events.NewMerger(position), writes: writes, replay: newReplayState(h.loop.GetTime()),
 		admission: admissionRecord{revision: h.revisions.GetKnownRevision(), waitStart: revisionSample{h.loop.GetTime(), position}},
 	}
-	h.topics = append(h.topics, opened)
+	h.topics, h.openedTopicCount = append(h.topics, opened), h.openedTopicCount+1
 	return opened
 }
 
@@ -110,14 +111,14 @@ func mergeTopics(siblings []*topic) {
 func (h *Hub) closeUnusedTopics() {
 	// The first topic of each span stands for it. Uniting reorders them, and may open others.
 	var spans []keyspace.Span
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		if t.splitPass(h.loop.GetTime()); t.isIndexedReplay() {
 			t.finishIndexedReplay()
 		} else if siblings := h.topicsBySpan[t.span]; siblings[0] == t && (len(siblings) > 1 || len(t.watchers) == 0) {
 			spans = append(spans, t.span)
 		}
 	}
-	isUnused := func(t *topic) bool { return len(t.watchers) == 0 }
+	isUnused := func(t *topic) bool { return !t.isIdle && len(t.watchers) == 0 }
 	for _, span := range spans {
 		mergeTopics(h.topicsBySpan[span])
 		h.combinePasses(h.topicsBySpan[span])
@@ -125,7 +126,7 @@ func (h *Hub) closeUnusedTopics() {
 			delete(h.topicsBySpan, span)
 		}
 	}
-	for _, t := range h.topics {
+	for _, t := range h.listActiveTopics() {
 		if isUnused(t) {
 			t.releaseMemory()
 		} else {

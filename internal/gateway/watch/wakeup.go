@@ -44,6 +44,9 @@ func (h *Hub) CheckWakeups() error {
 				return fmt.Errorf("nothing will resume the watcher of span %v in state %d at revision %d", t.span, w.state, w.position)
 			}
 		}
+		if t.isIdle && (!t.isCurrent() || t.GetSize() > 0 || len(h.topicsBySpan[t.span]) != 1) {
+			return fmt.Errorf("maintenance skips the topic of span %v, which is not idle", t.span)
+		}
 		if len(t.watchers) > 0 && !t.hasWakeup() {
 			return fmt.Errorf("nothing will advance the topic of span %v from revision %d (state %d, hasGaps %t)", t.span, t.Log.Through, t.state, t.hasGaps())
 		}

@@ -1,4 +1,6 @@
-package watch
+// Package attributecache holds the attributes of recently parsed versions, because the current version of an event is the
+// previous one of a later event.
+package attributecache
 
 import (
 	"bytes"
@@ -13,12 +15,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
-// The attributeCache takes 1/attributeBufferShare of Options.BufferBytes, and at most maxAttributeCacheBytes.
-const attributeBufferShare, maxAttributeCacheBytes = 16, 16 << 20
-
-// attributeCache holds the attributes of recently parsed versions, because the current version of an event is the previous
-// one of a later event. It is direct-mapped by revision, and safe for concurrent use.
-type attributeCache struct {
+// Cache is direct-mapped by revision, and safe for concurrent use.
+type Cache struct {
 	mutex   sync.Mutex
 	entries []attributeEntry
 }
@@ -45,18 +43,24 @@ func (t attributeTag) addChecksum(entry *attributeEntry) attributeTag {
 	return t
 }
 
-// openAttributeCache allocates the cache for the first hint.
-func (h *Hub) openAttributeCache() {
-	if h.attributes.cache == nil {
-		size := min(h.options.BufferBytes/attributeBufferShare, maxAttributeCacheBytes)
-		h.attributes.cache = &attributeCache{entries: make([]attributeEntry, max(size/int64(unsafe.Sizeof(attributeEntry{})), 1))}
-		h.cachedValues.Add(size)
-	}
+// New returns a cache of about size bytes.
+func New(size int64) *Cache {
+	return &Cache{entries: make([]attributeEntry, max(size/int64(unsafe.Sizeof(attributeEntry{})), 1))}
 }
 
-// locateEntry returns the tag of key in version, and the only entry that can have it.
-func (c *attributeCache) locateEntry(key attributeKey, version *domain.KeyValue) (attributeTag, *attributeEntry) {
-	attribute := key.Value()
+// LoadValue returns attribute of version. Unless the cache has it, it calls parseValue and stores the result.
+func (c *Cache) LoadValue(attribute etcdwire.AttributeKey, version *domain.KeyValue, parseValue func() etcdwire.AttributeValue) etcdwire.AttributeValue {
+	tag, entry := c.locateEntry(attribute, version)
+	value, isFound := c.getValue(tag, entry)
+	if !isFound {
+		value = parseValue()
+		c.setValue(tag, entry, value)
+	}
+	return value
+}
+
+// locateEntry returns the tag of attribute in version, and the only entry that can have it.
+func (c *Cache) locateEntry(attribute etcdwire.AttributeKey, version *domain.KeyValue) (attributeTag, *attributeEntry) {
 	keyHash := xxhash.Sum64String(attribute.Attribute.Name) + 3*xxhash.Sum64String(attribute.APIVersion)
 	if attribute.Attribute.IsLabel {
 		keyHash = ^keyHash
@@ -65,7 +69,7 @@ func (c *attributeCache) locateEntry(key attributeKey, version *domain.KeyValue)
 	return tag, &c.entries[(uint64(version.ModRevision)+keyHash)%uint64(len(c.entries))]
 }
 
-func (c *attributeCache) getValue(tag attributeTag, entry *attributeEntry) (value etcdwire.AttributeValue, isFound bool) {
+func (c *Cache) getValue(tag attributeTag, entry *attributeEntry) (value etcdwire.AttributeValue, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if entry.tag != tag.addChecksum(entry) {
@@ -74,7 +78,7 @@ func (c *attributeCache) getValue(tag attributeTag, entry *attributeEntry) (valu
 	return etcdwire.AttributeValue{Value: bytes.Clone(entry.value[:entry.length]), Presence: entry.presence}, true
 }
 
-func (c *attributeCache) setValue(tag attributeTag, entry *attributeEntry, value etcdwire.AttributeValue) {
+func (c *Cache) setValue(tag attributeTag, entry *attributeEntry, value etcdwire.AttributeValue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(value.Value) <= len(entry.value) {
