@@ -60,6 +60,7 @@ func scanJSONObject(text []byte, scanValue func(name, text []byte) int) int {
 			rest = skipJSONSpace(rest[1:])
 		}
 		name, afterName := cutJSONName(rest)
+		addSteps(len(rest) - len(afterName))
 		length := scanValue(name, afterName)
 		if length == 0 {
 			return 0
@@ -110,14 +111,17 @@ func measureJSONValue(text []byte) int {
 			depth++
 		case '}', ']':
 			if depth--; depth < 0 {
+				addSteps(index)
 				return index
 			}
 		default:
 			if depth == 0 && (character == ',' || isJSONSpace(character)) {
+				addSteps(index)
 				return index
 			}
 		}
 	}
+	addSteps(len(text))
 	return 0
 }
 
@@ -133,7 +137,7 @@ func findStringEnd(text []byte, start int) int {
 		for text[end-1-backslashCount] == '\\' {
 			backslashCount++
 		}
-		if backslashCount%2 == 0 {
+		if addSteps(backslashCount); backslashCount%2 == 0 {
 			return end
 		}
 	}

@@ -20,6 +20,7 @@ type message []byte
 // ConsumeField returns the first field of m, without its tag and its length prefix, and the length of its encoding.
 // That is negative if the field is malformed or is a group. content is otherwise not nil.
 func ConsumeField(m []byte) (number protowire.Number, fieldType protowire.Type, content []byte, length int) {
+	addSteps(1)
 	// Most fields have one byte of tag and one of length.
 	if len(m) >= 2 && m[0]&0x87 == byte(protowire.BytesType) && m[0] >= 8 && m[1] < 0x80 && int(m[1]) <= len(m)-2 {
 		length = 2 + int(m[1])

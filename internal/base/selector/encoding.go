@@ -81,7 +81,7 @@ func FindInRequest(request []byte) (hint *Hint) {
 			// Protobuf merges the occurrences of a message.
 			encoded = append(encoded, content...)
 		}
-		return true
+		return len(encoded) <= MaxEncodedBytes
 	}) {
 		return nil
 	}
