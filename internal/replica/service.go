@@ -49,7 +49,7 @@ type Options struct {
 	ScanConcurrency int
 	// ReadAheadBytes bounds the pages of lists that are read before their requests. Zero selects 16 MiB.
 	ReadAheadBytes int64
-	// FeedBytes, if positive, lowers tuning.Feeds.MaxBytes.
+	// FeedBytes, if positive, lowers tuning.Watches.MaxFeedBytes.
 	FeedBytes int64
 	// LoadConcurrency bounds the concurrent jobs that load Cache after a start, and LoadStepCount the steps of each. Zero
 	// means one.
@@ -100,7 +100,7 @@ func NewService(loop *eventloop.Loop, host *rafthost.Host, view *cluster.View, s
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
 	s.misses.triggerJobs, s.misses.isWarm = loop.NewTrigger(s.misses.startJobs), s.IsWarm
-	s.feedMemory = feedMemory{limit: min(cmp.Or(options.FeedBytes, flowcontrol.Unlimited), loop.Tuning.Feeds.MaxBytes), gatewayBytes: map[domain.NodeID]int64{}}
+	s.feedMemory = feedMemory{limit: min(cmp.Or(options.FeedBytes, flowcontrol.Unlimited), loop.Tuning.Watches.MaxFeedBytes), gatewayBytes: map[domain.NodeID]int64{}}
 	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 	s.scanPacer = newScanPacer(loop, sequencerClient)

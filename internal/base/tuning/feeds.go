@@ -18,14 +18,12 @@ type Feeds struct {
 	// A connection with CongestedBytes unsent is slower than its messages. A busy feed then leaves it, because it
 	// would delay the replies that only this node can send.
 	CongestedBytes int
-	// MaxBytes bounds the cost of a node's feeds, whatever its memory, since each also needs heartbeats.
-	MaxBytes int64
 }
 
 func drawFeeds(random *rand.Rand) Feeds {
 	rate := drawValue[float64](random, 32<<20, 1<<10)
 	return Feeds{
 		OptionalRate: rate, ShedRate: rate * 3 / 2, MinShedAge: drawValue(random, 10*time.Second, 500*time.Millisecond),
-		CongestedBytes: drawValue(random, 256<<10, 0), MaxBytes: drawValue[int64](random, 64<<20, 8<<10),
+		CongestedBytes: drawValue(random, 256<<10, 0),
 	}
 }

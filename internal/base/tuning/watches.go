@@ -17,12 +17,14 @@ type Watches struct {
 	ReplayRestartPeriod time.Duration
 	// MaxLoopParseBytes bounds the size of an event times the number of its attributes that the loop reads. A byte takes up to 11 ns.
 	MaxLoopParseBytes int
+	// MaxFeedBytes bounds the cost of a storage node's feeds, whatever its memory, since each also needs heartbeats.
+	MaxFeedBytes int64
 }
 
 func drawWatches(random *rand.Rand) Watches {
 	return Watches{
 		StreamWindowBytes: drawValue[int64](random, 8<<20, 512), TurnBytes: drawValue[int64](random, 64<<10, 1),
 		LongReplayBytes: drawValue[int64](random, 2<<20, 1), ReplayRestartPeriod: drawValue(random, 15*time.Second, 0),
-		MaxLoopParseBytes: drawValue(random, 1<<20, 0),
+		MaxLoopParseBytes: drawValue(random, 1<<20, 0), MaxFeedBytes: drawValue[int64](random, 64<<20, 8<<10),
 	}
 }
