@@ -90,6 +90,19 @@ on another VM of that kind, with 10.8 to 11.8 cores for the steady load. **So th
 
 **One of three runs met the target,** the only one that the host left alone. Run 4 left no output, so a hang of kshard is not excluded. A further run on the Xeon VM lost its summary.
 
+The same comparison with 91f6ae7a, on a VM that its host left alone. One request failed, in run 5, and no run had a violation. The load lasted 150 s.
+
+| Run | Build | The VM's wait for its host, CPU-seconds | Last watch, s | Longest list, s | Read p50; p99 | Write p50; p99 |
+|---|---|---|---|---|---|---|
+| 1 | Old | 3 | 211, after the load | 154 | 38; 210 | 87; 310 |
+| 2 | New | 2 | **99** | 87 | 23; 86 | 50; 150 |
+| 3 | Old | 3 | 221, after the load | 154 | 45; 250 | 110; 360 |
+| 4 | New | 8 | **197, after the load** | 144 | 34; 150 | 73; 260 |
+| 5 | Old | 15 | 223, after the load | 161 | 55; 480 | 120; 440 |
+| 6 | New | 6 | **160, after the load** | 133 | 33; 150 | 68; 210 |
+
+**No run hung, and none met the target.** The servers used 12.0 to 12.2 cores, about what the steady load alone takes on 16. So the storm gets only what larger batches save, and a slightly slower VM doubles its duration.
+
 ### Resumed watches and selector lists
 
 The scripts of [E31](bugs/E31-resumed-watches-fall-behind.md) and [E32](bugs/E32-selector-list-storm-never-ends.md) ran on the Xeon VM, four at a time on 8 cores each, with old and new in turn. New is 413cc6bc.

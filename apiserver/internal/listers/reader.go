@@ -9,6 +9,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
 	"k8s.io/apimachinery/pkg/api/validate/content"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -56,21 +57,26 @@ func (r reader) listObjects(ctx context.Context, namespace string, selector fiel
 	if err != nil {
 		return nil, err
 	}
-	list, options := store.Config.NewList(), newListOptions(store, selector)
-	options.Predicate.Limit = maxListLength + 1
-	if err := store.GetList(ctx, store.Config.ResourcePrefix+"/"+namespace, options, list); err != nil {
-		return nil, fmt.Errorf("%w the %s of namespace %q: %w", errReadFailed, r.resource, namespace, err)
-	}
-	if meta.LenList(list) > maxListLength {
-		return nil, fmt.Errorf("namespace %q has more than %d %s", namespace, maxListLength, r.resource)
-	}
 	var objects []any
-	err = meta.EachListItem(list, func(item runtime.Object) error {
-		object, err := convertObject(item)
-		objects = append(objects, object)
-		return err
-	})
-	return objects, err
+	for options := newListOptions(store, selector); ; {
+		list := store.Config.NewList()
+		options.Predicate.Limit = int64(maxListLength + 1 - len(objects))
+		if err := store.GetList(ctx, store.Config.ResourcePrefix+"/"+namespace, options, list); err != nil {
+			return nil, fmt.Errorf("%w the %s of namespace %q: %w", errReadFailed, r.resource, namespace, err)
+		}
+		if len(objects)+meta.LenList(list) > maxListLength {
+			return nil, fmt.Errorf("namespace %q has more than %d %s", namespace, maxListLength, r.resource)
+		}
+		err = meta.EachListItem(list, func(item runtime.Object) error {
+			object, err := convertObject(item)
+			objects = append(objects, object)
+			return err
+		})
+		// A slow page ends below its limit.
+		if options.Predicate.Continue = list.(metav1.ListInterface).GetContinue(); err != nil || options.Predicate.Continue == "" {
+			return objects, err
+		}
+	}
 }
 
 func newListOptions(store *shim.Store, selector fields.Selector) storage.ListOptions {

@@ -10,11 +10,14 @@ package memorybudget
 import (
 	"container/list"
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/metrics"
 )
+
+const maxNamedFlowCount = 3
 
 // Budget is a limit for reservations and one for histories.
 type Budget struct {
@@ -143,6 +146,23 @@ func (r *Reservation) releaseLocked() {
 		r.byteCount = 0
 	}
 	r.budget.grantWaiters()
+}
+
+// SelectFlow returns the flow of name in a group. Names beyond maxNamedFlowCount share one, so that clients cannot enlarge
+// the group's part of the budget. Concurrent calls that precede their Acquire can exceed that count.
+func (b *Budget) SelectFlow(groupName, name string) string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	prefix, flowCount := groupName+"/", 0
+	for flowName := range b.flows {
+		if strings.HasPrefix(flowName, prefix) {
+			flowCount++
+		}
+	}
+	if b.flows[prefix+name] == nil && flowCount >= maxNamedFlowCount {
+		return groupName
+	}
+	return prefix + name
 }
 
 // GetWaiterCount returns the number of calls of Acquire that wait.

@@ -67,6 +67,18 @@ func New(predicate storage.SelectionPredicate) *Selector {
 	return s
 }
 
+// GetAttributeNames returns the fields and labels for which the selector requires a value. They decide whether an index serves it.
+func (s *Selector) GetAttributeNames() (fieldNames, labelNames []string) {
+	for _, term := range s.terms {
+		if !term.attribute.IsLabel {
+			fieldNames = append(fieldNames, term.attribute.Name)
+		} else if len(term.values) > 0 {
+			labelNames = append(labelNames, term.attribute.Name)
+		}
+	}
+	return fieldNames, labelNames
+}
+
 func requiresValue(operator selection.Operator) bool {
 	return operator == selection.Equals || operator == selection.DoubleEquals || operator == selection.In
 }

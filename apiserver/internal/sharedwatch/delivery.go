@@ -83,14 +83,16 @@ func newDelivery(budget *memorybudget.Budget, userName string, client Client) de
 	return d
 }
 
-// reserveMemory waits for the memory of a private read. Small reads, whole types and parts of them have separate flows,
-// so that the informers of a type do not delay its kubelets.
+// reserveMemory waits for the memory of a private read. A holder keeps it while the store scans, so only reads of a
+// similar cost share a flow: small ones, those of a whole type, and those whose selectors name the same attributes.
 func (w *watcher) reserveMemory(byteCount int) error {
-	kind := "small"
+	flowName := w.hub.objectType.Resource.String() + " small"
 	if byteCount >= bulkBufferBytes {
-		kind = fmt.Sprint(w.state, w.request.Predicate.Empty())
+		fieldNames, labelNames := w.selector.GetAttributeNames()
+		groupName := fmt.Sprint(w.hub.objectType.Resource, w.state, w.request.Predicate.Empty(), len(fieldNames) > 0)
+		flowName = w.hub.budget.SelectFlow(groupName, fmt.Sprint(fieldNames, labelNames))
 	}
-	return w.reservation.Acquire(w.ctx, w.hub.objectType.Resource.String()+" "+kind, byteCount)
+	return w.reservation.Acquire(w.ctx, flowName, byteCount)
 }
 
 // reserveEncoderMemory covers the buffers that outlast a private read. Only the end of the watch frees them.

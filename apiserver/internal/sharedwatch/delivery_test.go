@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/apiserver/pkg/util/flowcontrol"
+
+	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
 )
 
 // fakeClient is an HTTP handler whose client needs writeTime for each event.
@@ -157,6 +160,32 @@ func TestInformersOfATypeDoNotDelayItsSelectiveWatches(t *testing.T) {
 		startClients(t, hub, newSnapshotRequest(t, ""), 100, stalledWriteTime)
 		require.True(t, startClients(t, hub, newSnapshotRequest(t, "tier=a"), 1, 0)[0].isSynced.Load())
 	})
+}
+
+func TestSnapshotsByOneAttributeDoNotDelayThoseByAnother(t *testing.T) {
+	byField := newSnapshotRequest(t, "")
+	byField.Predicate.Field = fields.OneTermEqualSelector("metadata.namespace", "")
+	for name, test := range map[string]struct {
+		labelKeyCount int
+		request       Request
+	}{"label": {1, newSnapshotRequest(t, "tier=a")}, "field": {50, byField}} {
+		synctest.Test(t, func(t *testing.T) {
+			hub, source := newTestHub(t, nil)
+			hub.budget = memorybudget.New(3*testBudgetBytes, testBudgetBytes)
+			for index := range 20 {
+				source.writePod(t, strconv.Itoa(index), "a", 0)
+			}
+			source.pageDelay = time.Minute
+			for index := range 100 {
+				startClients(t, hub, newSnapshotRequest(t, "unindexed-"+strconv.Itoa(index%test.labelKeyCount)+"=a"), 1, 0)
+			}
+			require.Positive(t, hub.budget.GetWaiterCount(), name)
+			source.withLock(func() { source.pageDelay = 0 })
+			client := startClients(t, hub, test.request, 1, 0)[0]
+			require.True(t, client.isSynced.Load(), name)
+			require.EqualValues(t, 20, client.eventCount.Load(), name)
+		})
+	}
 }
 
 func TestSnapshotOfAnUnreachableShardHoldsNoSeatOrMemory(t *testing.T) {

@@ -43,6 +43,8 @@ type fakeSource struct {
 	revisionError          error
 	// replayDelay precedes the first response of each replay.
 	replayDelay time.Duration
+	// pageDelay precedes each page above storeclient.SmallReadBytes.
+	pageDelay time.Duration
 	// unreachableKey, unless it is empty, blocks each read that needs the keys from it on.
 	unreachableKey string
 }
@@ -90,7 +92,9 @@ func (s *fakeSource) GetCurrentResourceVersion(context.Context) (revision uint64
 
 func (s *fakeSource) ReadPage(ctx context.Context, keys storeclient.Range, revision int64, keyLimit, maxBytes int) (storeclient.Batch, error) {
 	page, values := storeclient.Batch{}, map[string]*mvccpb.KeyValue{}
+	var delay time.Duration
 	s.withLock(func() {
+		delay = s.pageDelay
 		page.Revision = cmp.Or(revision, s.getRevision())
 		for _, event := range s.events[:page.Revision-1] {
 			if values[string(event.Kv.Key)] = event.Kv; event.Type == mvccpb.DELETE || string(event.Kv.Key) < keys.Start {
@@ -98,6 +102,12 @@ func (s *fakeSource) ReadPage(ctx context.Context, keys storeclient.Range, revis
 			}
 		}
 	})
+	if delay > 0 && maxBytes > storeclient.SmallReadBytes {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
 	if names := slices.Sorted(maps.Keys(values)); len(names) > keyLimit {
 		keys.End = names[keyLimit]
 	}
