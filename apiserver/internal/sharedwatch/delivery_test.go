@@ -188,6 +188,21 @@ func TestSnapshotsByOneAttributeDoNotDelayThoseByAnother(t *testing.T) {
 	}
 }
 
+func TestSnapshotsOfABusyStoreKeepTheirTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range 2 * probeKeyLimit {
+			source.writePod(t, strconv.Itoa(index), "a", 0)
+		}
+		source.pageDelay = 35 * time.Second
+		clients := startClients(t, hub, newSnapshotRequest(t, "tier=a"), 100, 0)
+		holderCount := len(clients) - hub.budget.GetWaiterCount()
+		require.Less(t, 3*holderCount, len(clients))
+		time.Sleep(2*source.pageDelay + time.Second)
+		require.Equal(t, 2*holderCount, countClients(clients, func(c *fakeClient) bool { return c.isSynced.Load() }))
+	})
+}
+
 func TestSnapshotOfAnUnreachableShardHoldsNoSeatOrMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub, source := newTestHub(t, nil)

@@ -26,9 +26,11 @@ const (
 	slowCheckInterval            = 5 * time.Second
 	// maxSeatWait is the time for which a watcher keeps its seat of priority and fairness while it waits for the store.
 	maxSeatWait = 500 * time.Millisecond
-	// storeIdleTimeout bounds the time for which a reservation waits for the store while others wait for memory. It
-	// doubles until the read advances.
-	storeIdleTimeout = 5 * time.Second
+	// storeIdleTimeout bounds the time for which a reservation waits for an unreachable shard while others wait for memory.
+	// If all shards answer, the bound is busyTimeoutFactor times that, which exceeds a gateway's time for a page. Both
+	// double until the read advances.
+	storeIdleTimeout, busyTimeoutFactor = 5 * time.Second, 12
+	rangeCheckInterval                  = time.Second
 	// replayTurnTime is the time after which a replay passes its reservation to a waiting watcher.
 	replayTurnTime = 30 * time.Second
 )
@@ -44,7 +46,7 @@ func (w *watcher) sendPages(ctx context.Context, keyLimit int) error {
 			maxBytes = math.MaxInt32
 		}
 		pageContext, cancel := context.WithCancel(ctx)
-		stopTimer := w.cancelWhenIdle(cancel, idleTimeout)
+		stopTimer := w.cancelWhenIdle(cancel, keys, idleTimeout)
 		page, err := w.readPage(pageContext, keys, revision, keyLimit, maxBytes)
 		wasIdle := pageContext.Err() != nil && ctx.Err() == nil
 		stopTimer()
@@ -119,17 +121,23 @@ func (w *watcher) reservePageMemory(keys storeclient.Range) error {
 	return w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes)
 }
 
-// cancelWhenIdle calls cancel once idleTimeout has passed and another watcher waits for memory.
-func (w *watcher) cancelWhenIdle(cancel context.CancelFunc, idleTimeout time.Duration) (stopTimer func()) {
+// cancelWhenIdle calls cancel if another watcher waits for memory, and a shard of keys does not answer within idleTimeout.
+// A read that the store is only slow to answer continues, because a repetition would discard its scan and its turn.
+func (w *watcher) cancelWhenIdle(cancel context.CancelFunc, keys storeclient.Range, idleTimeout time.Duration) (stopTimer func()) {
 	ctx, stopTimer := context.WithCancel(w.ctx)
 	go func() {
-		for delay := idleTimeout; ; delay = time.Second {
+		for busyDeadline := time.Now().Add(busyTimeoutFactor * idleTimeout); ; {
 			select {
-			case <-time.After(delay):
+			case <-time.After(rangeCheckInterval):
 			case <-ctx.Done():
 				return
 			}
-			if w.hub.budget.GetWaiterCount() > 0 {
+			if w.hub.budget.GetWaiterCount() == 0 {
+				continue
+			}
+			checkContext, cancelCheck := context.WithTimeout(ctx, idleTimeout-rangeCheckInterval)
+			err := w.hub.source.WaitForRange(checkContext, keys)
+			if cancelCheck(); ctx.Err() == nil && (err != nil || time.Now().After(busyDeadline)) {
 				cancel()
 			}
 		}
@@ -186,7 +194,7 @@ func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
 		if err := w.reserveMemory(bulkBufferBytes + maxSmallGroupBytes); err != nil {
 			return err
 		}
-		stopTimer = w.cancelWhenIdle(cancel, idleTimeout)
+		stopTimer = w.cancelWhenIdle(cancel, w.request.Keys, idleTimeout)
 	}
 	startTime := time.Now()
 	for batch, err := range w.hub.source.ReplayChanges(ctx, w.request.Keys, w.revision, replayProgressInterval, isBulk) {
@@ -204,7 +212,7 @@ func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
 			break
 		}
 		if isBulk {
-			stopTimer = w.cancelWhenIdle(cancel, idleTimeout)
+			stopTimer = w.cancelWhenIdle(cancel, w.request.Keys, idleTimeout)
 		} else {
 			w.reservation.Release()
 		}
