@@ -99,6 +99,19 @@ func TestPromotionContinuesAfterAFollowerHasCrossedAGap(t *testing.T) {
 	t.Parallel()
 	log, standby := startScriptedStandby(t)
 	log.putValue(secretKey, "in the gap")
+	checkPromotionAfterFollowerLoad(t, log, standby)
+}
+
+func TestPromotionContinuesAfterAFollowerHasLoadedEverything(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	log.next.Through -= 10 // A rollback of the source.
+	log.putValue(secretKey, "after the rollback")
+	checkPromotionAfterFollowerLoad(t, log, standby)
+}
+
+// checkPromotionAfterFollowerLoad pauses a promotion while a follower loads the base of a new chain.
+func checkPromotionAfterFollowerLoad(t *testing.T, log *scriptedLog, standby testCluster) {
 	end := log.startChain()
 	promotion := standby.startProxiedCommand(t, &interruption{isPause: true, isSelected: func(request *ingest.Request) bool { return request.Operation == ingest.ReadClock }},
 		"restore", log.location, "--promote")

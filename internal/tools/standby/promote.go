@@ -43,13 +43,13 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 	// A follower may begin a skip first, that skip may fail, and the follower may begin the following load first.
 	const maxLoadCount = 4
 	for loadCount := 0; ; loadCount++ {
+		ingestID := c.State.IngestID
 		position, err := promoteCluster(ctx, options, c)
-		if errors.Is(err, errOvertaken) && loadCount < maxLoadCount {
-			if err = c.Refresh(ctx); err == nil {
-				continue
-			}
+		_, needsLoad := errors.AsType[loadRequiredError](err)
+		if err != nil && !needsLoad && loadCount < maxLoadCount && c.Refresh(ctx) == nil && (errors.Is(err, errOvertaken) || isReplacedByFollower(c, ingestID)) {
+			continue
 		}
-		if _, needsLoad := errors.AsType[loadRequiredError](err); !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
+		if !needsLoad || options.Archive == nil || loadCount == maxLoadCount {
 			return archive.Point{ArchivePosition: position}, err
 		}
 		options.Reporter.ReportMessage("warning: %v; loading the backup from a base", err)
@@ -66,12 +66,15 @@ func (l *loader) loadForPromotion(ctx context.Context, c *clusterclient.Cluster)
 	if refreshErr := c.Refresh(ctx); refreshErr != nil || err == nil {
 		return cmp.Or(err, refreshErr)
 	}
-	isReplacedByFollower := c.State.IngestID != cmp.Or(ingestID, previousID) && !restore.IsPromotionIngest(c.State.IngestID)
-	if errors.Is(err, errUnverified) || (!isReplacedByFollower && !errors.Is(err, errSkipFailed)) {
+	if errors.Is(err, errUnverified) || (!isReplacedByFollower(c, cmp.Or(ingestID, previousID)) && !errors.Is(err, errSkipFailed)) {
 		return err
 	}
 	l.Reporter.ReportMessage("warning: %v", err)
 	return nil
+}
+
+func isReplacedByFollower(c *clusterclient.Cluster, ingestID uint64) bool {
+	return c.State.IngestID != ingestID && !restore.IsPromotionIngest(c.State.IngestID)
 }
 
 func promoteCluster(ctx context.Context, options Options, c *clusterclient.Cluster) (position cluster.ArchivePosition, err error) {
