@@ -69,6 +69,9 @@ type Config struct {
 
 	// ReadRate and WriteRate are open-loop Poisson rates per second.
 	ReadRate, WriteRate float64
+	// From SurgeAt after the start of the load, both rates are multiplied by SurgeFactor for SurgeDuration.
+	SurgeAt, SurgeDuration time.Duration
+	SurgeFactor            float64
 	// MaxInFlight is the number of open requests above which arrivals fail unsent.
 	MaxInFlight int
 	// ListFraction is the share of ReadRate that lists a namespace of at most MaxListSize keys.
@@ -224,11 +227,20 @@ func (c *Config) validate() error {
 	for name, value := range map[string]time.Duration{"restart time": c.RestartAt, "storm time": c.StormAt, "list time": c.FullListAt} {
 		require(value < c.Warmup+c.Duration, name, value, "less than warmup + duration")
 	}
+	require(c.SurgeDuration == 0 || c.SurgeFactor > 0, "surge factor", c.SurgeFactor, "a positive number")
 	if c.RollingRestartInterval > 0 {
 		require(c.StormAt > 0, "storm time", c.StormAt, "a positive duration in a rolling restart")
 		require(c.APIServerCount >= 2*c.ProcessCount, "API server count", c.APIServerCount, "at least 2 for each process in a rolling restart")
 	}
 	return errors.Join(problems...)
+}
+
+// getRateFactor returns the factor on the open-loop rates at offset after the start of the load.
+func (c *Config) getRateFactor(offset time.Duration) float64 {
+	if offset >= c.SurgeAt && offset < c.SurgeAt+c.SurgeDuration {
+		return c.SurgeFactor
+	}
+	return 1
 }
 
 // getShare returns this process's part of total.

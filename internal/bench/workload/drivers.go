@@ -98,7 +98,7 @@ func (r *runner) startOpenLoop(ctx context.Context) {
 		}
 	}
 	processRate := totalRate / float64(config.ProcessCount)
-	schedulerCount := 1 + int(processRate/maxRatePerScheduler)
+	schedulerCount := 1 + int(processRate*max(config.getRateFactor(config.SurgeAt), 1)/maxRatePerScheduler)
 	for index := 0; index < schedulerCount && processRate > 0; index++ {
 		r.drivers.Go(func() { r.runScheduler(ctx, r.newRandom('o', index), processRate/float64(schedulerCount), issue) })
 	}
@@ -107,7 +107,8 @@ func (r *runner) startOpenLoop(ctx context.Context) {
 func (r *runner) runScheduler(ctx context.Context, random *rand.Rand, rate float64, issue func(*rand.Rand, time.Duration)) {
 	const maxSleep = 20 * time.Millisecond
 	for intended := r.statistics.loadStart; ; {
-		intended += time.Duration(min(random.ExpFloat64()/rate, 1e6) * 1e9)
+		factor := r.config.getRateFactor(intended - r.statistics.loadStart)
+		intended += time.Duration(min(random.ExpFloat64()/(rate*factor), 1e6) * 1e9)
 		now := r.getTime()
 		for ; now < intended && ctx.Err() == nil; now = r.getTime() {
 			etcdconn.SleepPrecisely(min(max(intended-now, etcdconn.BusySleep), maxSleep))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
@@ -172,7 +173,7 @@ func (o *writeOperation) sendRequest(granted lease, err error) {
 // isRefusal reports whether err proves that a write was not applied.
 func isRefusal(err error) bool {
 	var status *etcdconn.Error
-	return errors.As(err, &status) && (status.NotSent || slices.Contains(
+	return errors.As(err, &status) && (status.NotSent || status.Message == rpctypes.ErrTooManyRequests.Error() || slices.Contains(
 		[]codes.Code{codes.InvalidArgument, codes.NotFound, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented}, status.Code))
 }
 

@@ -97,6 +97,8 @@ type TimelineEntry struct {
 	SuccessCount int64   `json:"succeeded"`
 	ErrorCount   int64   `json:"errors"`
 	MaxLatencyMS float64 `json:"max_ms"`
+	// MaxErrorLatencyMS is the longest time to a failure.
+	MaxErrorLatencyMS float64 `json:"max_error_ms,omitempty"`
 	// LatencyCounts has the number of successes for each latency in milliseconds, rounded up.
 	LatencyCounts map[int64]int64 `json:"latency_counts,omitempty"`
 }
@@ -164,7 +166,8 @@ func (s *statistics) getTimeline() (entries []TimelineEntry) {
 			for kind := range operationLimit {
 				cell := &groups[group][kind]
 				entry := TimelineEntry{second, s.groupNames[group], operationNames[kind], 0, cell.errorCount.Load(),
-					metrics.ConvertToMilliseconds(time.Duration(cell.maxLatency.Load())), s.successes[group][kind].GetCounts(second)}
+					metrics.ConvertToMilliseconds(time.Duration(cell.maxLatency.Load())), metrics.ConvertToMilliseconds(time.Duration(cell.maxErrorLatency.Load())),
+					s.successes[group][kind].GetCounts(second)}
 				for _, count := range entry.LatencyCounts {
 					entry.SuccessCount += count
 				}

@@ -200,7 +200,7 @@ func (r *runner) applyLoad(ctx context.Context) {
 	r.logf("starting the load on %d objects over %d connections", r.report.ObjectCount, r.report.ConnectionCount)
 	// This memory is never touched. It raises the heap goal, so that collections are rare at any rate.
 	const ballastBytesPerRate, maxBallastBytes = 4 << 10, 1 << 30
-	defer runtime.KeepAlive(make([]byte, int(min((config.ReadRate+config.WriteRate)/float64(config.ProcessCount)*ballastBytesPerRate, maxBallastBytes))))
+	defer runtime.KeepAlive(make([]byte, int(min((config.ReadRate+config.WriteRate)*max(config.getRateFactor(config.SurgeAt), 1)/float64(config.ProcessCount)*ballastBytesPerRate, maxBallastBytes))))
 	runtime.GC()
 	ctx, r.stopLoad = context.WithCancel(ctx)
 	r.report.StartTime = time.Now()

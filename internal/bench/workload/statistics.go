@@ -54,7 +54,7 @@ var operationNames = [operationLimit]string{
 const maxDistinctErrors = 50
 
 type timelineCell struct {
-	errorCount, maxLatency atomic.Int64
+	errorCount, maxLatency, maxErrorLatency atomic.Int64
 }
 
 // statistics collects measurements. Times are offsets from the session's epoch.
@@ -124,6 +124,7 @@ func (s *statistics) recordOperation(kind operation, resource *dataset.Type, int
 		s.successes[group][kind].Record(second, now-intended, isMeasured)
 	} else {
 		cell.errorCount.Add(1)
+		metrics.StoreMax(&cell.maxErrorLatency, int64(now-intended))
 		s.recordError(operationNames[kind], err)
 	}
 	switch {
