@@ -295,3 +295,13 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 | `TestConnectionsThatStopInsideAFrameAreClosedAboveTheLimit`, `TestKnownIssueTricklingFramesExceedTheirLimit` | Their sweep is gone. `TestPartialFramesNeverExceedTheirLimit` checks the limit after every read, and that a connection which completes frames stays open. A saturated worker reads nothing, so it closes nothing. |
 | `TestIncompleteHandshakesKeepOutNoClient`, `TestReadersThatStallTogetherLeaveMemoryForAnotherConnection` | Former expected failures, with further checks. |
 | `TestFeedsOfManyGatewaysStayWithinTheMemoryLimit` | A former expected failure, with the same feeds and a lower limit. Its requests now have the field of format 7. |
+
+## The refusal of an overload
+
+| Test | Verdict |
+|---|---|
+| `TestKnownIssueOldestWritesOfClosedLoopClientsExpire` | Now `TestClosedLoopWritersAreServedInOrder`, with the same shard. It adds 160 writers and a limit of the latency. |
+| `TestKnownIssueLoadAboveTheColdCapacityFails` | It expected that no request fails at twice the capacity for 30 s, which no bounded wait allows. `TestOverloadKeepsTheRateOfSuccessesAndIsRefusedPromptly` requires instead that the capacity succeeds and the rest is refused promptly. |
+| `TestKnownIssueOverloadLeavesCallsInTheSocket` | Its second case is now `TestOneTurnReadsAllCallsOfASocket`. Its first forced `IsSaturated`, which point calls no longer cause; `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` blocks the real loop instead. |
+| `TestOverloadOfAllReplicasRepeatsFewReads` | It follows the product: a read may end with `ErrOverloaded`. Its load and its limits of messages, keys, answers and recovery are unchanged. |
+| `TestClosedLoopClientsDoNotStarveTheBacklog` | Stricter: it allows no status but success. |

@@ -13,6 +13,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+// ErrOverloaded refuses a request, which has then had no effect. It wraps ErrUnavailable.
+var ErrOverloaded = fmt.Errorf("%w: the key's shard receives more requests than it serves", ErrUnavailable)
+
 var errFilling = fmt.Errorf("%w: the keys belong to a lost shard whose recovery has not finished; see `kshard status`", ErrUnavailable)
 
 // convertStatus returns the error for the final status of a request to the shard that owns key.
@@ -26,6 +29,8 @@ func convertStatus(status wire.Status, key string) error {
 		return ErrNoSpace
 	case wire.StatusBusy:
 		return newShardDownError(key)
+	case wire.StatusOverloaded:
+		return ErrOverloaded
 	default:
 		return fmt.Errorf("%w: no definite answer from the shard that owns key %q", ErrUnavailable, key)
 	}

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,13 +91,10 @@ func TestReadsBeyondTheWindowWaitForALaterBatch(t *testing.T) {
 	require.Zero(t, c.components.GetStatistics().PointReads.LeaderCount)
 }
 
-func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
-	// The link carries 2,500 reads a second, fewer than tuning.PointReads.MaxOpenCount.
-	const readCount, transferTime = 12_000, 400 * time.Microsecond
-	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
-	c.measureReads(key, c.write(key, wire.MutationPut), time.Second)
+// limitReadLink makes the answers to reads share one link, and returns their number.
+func (c *simulatedCluster) limitReadLink(transferTime time.Duration) (transferCount *int) {
 	var idleTime time.Duration
-	transferCount, answeredCount := 0, 0
+	transferCount = new(int)
 	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
 		count := 1
 		switch reply := message.(type) {
@@ -106,9 +104,18 @@ func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
 		default:
 			return 0
 		}
-		idleTime, transferCount = max(idleTime, c.GetTime())+time.Duration(count)*transferTime, transferCount+count
+		idleTime, *transferCount = max(idleTime, c.GetTime())+time.Duration(count)*transferTime, *transferCount+count
 		return idleTime - c.GetTime()
 	}
+	return transferCount
+}
+
+func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
+	// The link carries 2,500 reads a second, fewer than tuning.PointReads.MaxOpenCount.
+	const readCount, transferTime = 12_000, 400 * time.Microsecond
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	c.measureReads(key, c.write(key, wire.MutationPut), time.Second)
+	transferCount, answeredCount := c.limitReadLink(transferTime), 0
 	c.gatewayNode.Run(func() {
 		for range readCount {
 			c.gateway.Read(key, func(_ *wire.ReadReply, err error) {
@@ -118,7 +125,40 @@ func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
 		}
 	})
 	require.True(t, c.RunUntil(time.Minute, func() bool { return answeredCount == readCount }))
-	require.Less(t, transferCount, readCount*5/4)
+	require.Less(t, *transferCount, readCount*5/4)
+}
+
+func TestOverloadOfReadsKeepsTheRateOfAnswersAndIsRefusedPromptly(t *testing.T) {
+	const capacity, stepCount, overloadFactor = 2500, 100, 4
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	revision := c.write(key, wire.MutationPut)
+	c.limitReadLink(time.Second / capacity)
+	var maxLatency time.Duration
+	answeredCount := 0
+	for second := range 8 {
+		answeredCount, maxLatency = 0, 0
+		for range stepCount {
+			startTime := c.GetTime()
+			c.gatewayNode.Run(func() {
+				for range overloadFactor * capacity / stepCount {
+					c.gateway.Read(key, func(_ *wire.ReadReply, err error) {
+						if maxLatency = max(maxLatency, c.GetTime()-startTime); err == nil {
+							answeredCount++
+						} else {
+							require.ErrorIs(t, err, gateway.ErrOverloaded)
+						}
+					})
+				}
+			})
+			c.RunFor(time.Second / stepCount)
+		}
+		if second >= 4 {
+			require.GreaterOrEqual(t, answeredCount, capacity*9/10, "second %d", second)
+			require.Less(t, maxLatency, time.Second, "second %d", second)
+		}
+	}
+	c.RunFor(time.Second)
+	require.Less(t, slices.Max(c.measureReads(key, revision, time.Second)), 10*time.Millisecond)
 }
 
 func TestReadsAndScansAvoidANodeThatCatchesUpAlthoughItAnswersFirst(t *testing.T) {

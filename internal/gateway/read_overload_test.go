@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,8 +17,8 @@ import (
 
 // readLoad is the result of offerReads. It counts until its last read is answered.
 type readLoad struct {
-	readCount, messageCount, requestedKeyCount int
-	latencies                                  []time.Duration
+	readCount, messageCount, requestedKeyCount, refusedCount int
+	latencies                                                []time.Duration
 }
 
 // offerReads reads random keys of c.changes at 20,000 a second, and checks the answers.
@@ -45,6 +46,10 @@ func (c *simulatedCluster) offerReads(duration time.Duration) *readLoad {
 				expected, startTime := c.changes[c.Random.IntN(len(c.changes))], c.GetTime()
 				load.readCount++
 				c.gateways[id].Read(expected.Key, func(reply *wire.ReadReply, err error) {
+					if errors.Is(err, gateway.ErrOverloaded) {
+						load.refusedCount++
+						return
+					}
 					require.NoError(c.t, err)
 					require.Equal(c.t, expected.ModRevision, reply.KeyValue.ModRevision)
 					load.latencies = append(load.latencies, c.GetTime()-startTime)
@@ -85,7 +90,7 @@ func TestOverloadOfAllReplicasRepeatsFewReads(t *testing.T) {
 
 	setDiskDelay(0)
 	startTime := c.GetTime()
-	c.waitUntil("all reads are answered", func() bool { return len(load.latencies) == load.readCount })
+	c.waitUntil("all reads are answered", func() bool { return len(load.latencies)+load.refusedCount == load.readCount })
 	require.Less(t, c.GetTime()-startTime, 500*time.Millisecond)
 }
 

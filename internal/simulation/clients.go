@@ -215,7 +215,7 @@ func (c *clients) sendWrite(p *process, write wire.Write, done func(*wire.WriteR
 				if reply.Succeeded && write.Mutation == wire.MutationPut {
 					p.putStartTimes[write.Key] = max(p.putStartTimes[write.Key], startTime)
 				}
-			} else if errors.Is(err, gateway.ErrNoSpace) {
+			} else if errors.Is(err, gateway.ErrNoSpace) || errors.Is(err, gateway.ErrOverloaded) {
 				c.history.RemoveWrite(record)
 			}
 			done(reply, err)

@@ -122,7 +122,7 @@ const countOvertakenChecks = "checks overtaken by a client"
 
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
 // retry may find its history discarded, so it gets three puts. The clients can overload a window or a backlog below that
-// of production, and a gateway then serves its newest requests first. A client's later put of key through p then counts too.
+// of production, and a gateway then delays or refuses some requests. A client's later put of key through p then counts too.
 func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
 	if !s.isStopping || s.clients.isCompacting {

@@ -7,10 +7,12 @@ import (
 
 // journal/scale-overload.md has the measurements behind these limits.
 const (
-	// Once a request has waited for BacklogAge, which exceeds a failover, the newest of its flow are
-	// served first. A shard with little spare capacity would otherwise delay every request by the
-	// whole backlog for a multiple of the outage's duration.
+	// An outage is a time of BacklogAge, which exceeds a failover, in which a queue serves nothing. While a flow holds
+	// requests from before its end, the newest are served first. A shard with little spare capacity would otherwise
+	// delay every request by the whole backlog for a multiple of the outage's duration.
 	BacklogAge = time.Second
+	// minOutageBacklog is the number of requests that an outage must leave for that.
+	minOutageBacklog = 256
 	// One in oldestTurnPeriod turns of a flow still serves its oldest request. Closed-loop clients
 	// leave no spare capacity, and would starve the backlog.
 	oldestTurnPeriod = 16
@@ -19,13 +21,19 @@ const (
 )
 
 // RequestQueue holds requests of equal cost that wait for a window. Groups are served round-robin, and so
-// are the flows within a group. A request needs no allocation of its own. The zero value is empty.
+// are the flows within a group, each in order. In an overload, the queue refuses the new requests of the flows that
+// exceed their share. A request needs no allocation of its own. The zero value is empty.
 type RequestQueue[Key comparable, Value any] struct {
 	// groups and turns hold the groups that have requests.
 	groups map[Key]*requestGroup[Key, Value]
 	turns  []*requestGroup[Key, Value]
 	// No request started before minStartTime.
 	minStartTime, nextScanTime time.Duration
+	nextRefusalTime            time.Duration
+	queuedCount                int
+	// progressTime is when the queue last served a request, or ceased to be empty, and reorderTime when it last served the newest.
+	progressTime, reorderTime, outageEnd time.Duration
+	overload                             overloadDetector
 }
 
 type requestGroup[Key comparable, Value any] struct {
@@ -41,8 +49,6 @@ type requestFlow[Value any] struct {
 	turnCount int
 }
 
-func (f *requestFlow[Value]) getNewestIndex() int { return len(f.requests) - 1 }
-
 // Request is an element of a RequestQueue.
 type Request[Value any] struct {
 	Value     Value
@@ -52,8 +58,45 @@ type Request[Value any] struct {
 // IsEmpty reports whether no request waits.
 func (q *RequestQueue[Key, Value]) IsEmpty() bool { return len(q.turns) == 0 }
 
+// IsOverloaded reports whether the queue refuses requests.
+func (q *RequestQueue[Key, Value]) IsOverloaded(now time.Duration) bool {
+	return now < q.overload.overloadEnd
+}
+
+// AdmitRequest records the arrival of a new request of the flow flowName of the group key. It reports whether the
+// caller should Push it, or else refuse it.
+func (q *RequestQueue[Key, Value]) AdmitRequest(now time.Duration, key Key, flowName string) bool {
+	d := &q.overload
+	d.advanceInterval(now, q.queuedCount)
+	if d.arrivalCount++; !q.IsOverloaded(now) {
+		return true
+	}
+	group, turnCount := q.groups[key], 1
+	if group == nil {
+		return true
+	}
+	if flow := group.flows[flowName]; flow != nil {
+		turnCount += len(flow.requests)
+	}
+	maxWait := maxOverloadWait
+	if turnCount <= maxLightFlowLength {
+		maxWait = maxBurstDuration
+	}
+	if d.exceedsWait(turnCount*len(group.turns)*len(q.turns), maxWait) {
+		d.recordRefusal(now)
+		return false
+	}
+	return true
+}
+
+// RecordRepetition precedes the Push of a request whose turn has not served it.
+func (q *RequestQueue[Key, Value]) RecordRepetition() { q.overload.servedCount-- }
+
 // Push appends value to the flow flowName of the group key.
 func (q *RequestQueue[Key, Value]) Push(key Key, flowName string, value Value, startTime time.Duration) {
+	if q.queuedCount++; q.queuedCount == 1 {
+		q.progressTime = startTime
+	}
 	group := q.groups[key]
 	if group == nil {
 		if q.groups == nil {
@@ -76,11 +119,19 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	if index < 0 {
 		return request, false
 	}
+	q.overload.advanceInterval(now, q.queuedCount)
+	if now-q.progressTime >= BacklogAge && q.queuedCount >= minOutageBacklog {
+		q.outageEnd = now
+	}
+	q.progressTime, q.queuedCount = now, q.queuedCount-1
+	q.overload.servedCount++
 	group := removeElement(&q.turns, index)
 	flow := removeElement(&group.turns, 0)
 	index = 0
-	if flow.turnCount++; flow.turnCount%oldestTurnPeriod != 0 && now-flow.requests[0].StartTime >= BacklogAge {
-		index = flow.getNewestIndex()
+	if oldestStart := flow.requests[0].StartTime; oldestStart >= q.outageEnd {
+		q.overload.maxWait = max(q.overload.maxWait, now-max(oldestStart, q.reorderTime))
+	} else if flow.turnCount++; flow.turnCount%oldestTurnPeriod != 0 {
+		index, q.reorderTime = len(flow.requests)-1, now
 	}
 	if request = removeElement(&flow.requests, index); len(flow.requests) > 0 {
 		group.turns = append(group.turns, flow)
@@ -109,6 +160,17 @@ func removeElement[T any](slice *[]T, index int) T {
 	return removed
 }
 
+// RemoveRefused is RemoveExpired for the requests that have waited too long in an overload. The caller refuses them.
+func (q *RequestQueue[Key, Value]) RemoveRefused(now time.Duration, canRefuse func(Value) bool) []Value {
+	if !q.IsOverloaded(now) || now < q.nextRefusalTime {
+		return nil
+	}
+	q.nextRefusalTime = now + expiryInterval
+	return q.removeRequests(func(request Request[Value], flowLength int) bool {
+		return flowLength > maxLightFlowLength && now-request.StartTime >= overloadTimeout && canRefuse(request.Value)
+	})
+}
+
 // RemoveExpired removes and returns the requests that started at least timeout before now. It may leave them
 // for a call that is up to expiryInterval later.
 func (q *RequestQueue[Key, Value]) RemoveExpired(now, timeout time.Duration) (expired []Value) {
@@ -116,17 +178,26 @@ func (q *RequestQueue[Key, Value]) RemoveExpired(now, timeout time.Duration) (ex
 		return nil
 	}
 	q.minStartTime, q.nextScanTime = now, now+expiryInterval
-	removeRequest := func(request Request[Value]) bool {
+	return q.removeRequests(func(request Request[Value], _ int) bool {
 		if now-request.StartTime < timeout {
 			q.minStartTime = min(q.minStartTime, request.StartTime)
 			return false
 		}
-		expired = append(expired, request.Value)
 		return true
-	}
+	})
+}
+
+func (q *RequestQueue[Key, Value]) removeRequests(isSelected func(request Request[Value], flowLength int) bool) (removed []Value) {
 	q.turns = slices.DeleteFunc(q.turns, func(group *requestGroup[Key, Value]) bool {
 		group.turns = slices.DeleteFunc(group.turns, func(flow *requestFlow[Value]) bool {
-			if flow.requests = slices.DeleteFunc(flow.requests, removeRequest); len(flow.requests) == 0 {
+			flow.requests = slices.DeleteFunc(flow.requests, func(request Request[Value]) bool {
+				isRemoved := isSelected(request, len(flow.requests))
+				if isRemoved {
+					removed = append(removed, request.Value)
+				}
+				return isRemoved
+			})
+			if len(flow.requests) == 0 {
 				delete(group.flows, flow.name)
 			}
 			return len(flow.requests) == 0
@@ -136,5 +207,6 @@ func (q *RequestQueue[Key, Value]) RemoveExpired(now, timeout time.Duration) (ex
 		}
 		return len(group.turns) == 0
 	})
-	return expired
+	q.queuedCount -= len(removed)
+	return removed
 }

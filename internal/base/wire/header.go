@@ -37,10 +37,12 @@ const (
 	StatusDeleting
 	// StatusFeedLimit means that the node has no memory for a feed with a positive Subscribe.WiderSpanCount.
 	StatusFeedLimit
+	// StatusOverloaded means that the client has refused the request without sending it. No node sends this status.
+	StatusOverloaded
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value", "deleting", "feed limit"}
+	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value", "deleting", "feed limit", "overloaded"}
 	if int(s) < len(names) {
 		return names[s]
 	}

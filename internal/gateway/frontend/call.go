@@ -2,12 +2,13 @@ package frontend
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 )
 
@@ -64,7 +65,7 @@ func (c *call) tryAdmit() bool {
 	if c.charge.cost > 0 {
 		return true
 	}
-	c.finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+	c.finish(nil, &overloadRefusal)
 	return false
 }
 
@@ -80,9 +81,12 @@ func (c *call) release(err error) {
 // finish answers the call with either response or err, and releases it. A worker may reuse a readCall or a
 // writeCall at once, so the caller must not use it afterwards.
 func (c *call) finish(response grpcserver.Message, err error) {
+	f := c.frontend
+	if err != nil && errors.Is(err, gateway.ErrOverloaded) {
+		f.refusedFlows.recordRefusal(hashShardFlow(f.findFlow(&c.origin), f.getLayout().ParseScope(c.origin.key)), f.diagnostics.batchRunTime)
+	}
 	err = convertError(err)
 	c.release(err)
-	f := c.frontend
 	c.responder.Finish(response, err)
 	f.scheduleFlush()
 }

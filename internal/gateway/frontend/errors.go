@@ -42,6 +42,8 @@ func convertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, gateway.ErrOverloaded):
+		return &overloadRefusal
 	case errors.Is(err, gateway.ErrCompacted):
 		return rpctypes.ErrGRPCCompacted
 	case errors.Is(err, gateway.ErrFutureRevision):

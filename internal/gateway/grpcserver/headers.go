@@ -43,6 +43,9 @@ func encodeTrailers(err error) []byte {
 	if err == nil {
 		return successTrailerBlock
 	}
+	if refusal, isRefusal := err.(*Refusal); isRefusal { //nolint:errorlint // A wrapper has another message.
+		return refusal.trailers
+	}
 	result := status.Convert(err)
 	var message strings.Builder
 	for _, character := range []byte(result.Message()[:min(len(result.Message()), maxStatusMessageLength)]) {

@@ -1,10 +1,20 @@
 package grpcserver
 
+import "google.golang.org/grpc/status"
+
 // Refusal is a status that is encoded once for many calls.
-type Refusal struct{ trailers []byte }
+type Refusal struct {
+	status   *status.Status
+	trailers []byte
+}
+
+func (r *Refusal) Error() string { return r.status.String() }
+
+// GRPCStatus makes a Refusal an argument of Stream.Finish.
+func (r *Refusal) GRPCStatus() *status.Status { return r.status }
 
 // NewRefusal encodes the gRPC status of err.
-func NewRefusal(err error) Refusal { return Refusal{encodeTrailers(err)} }
+func NewRefusal(err error) Refusal { return Refusal{status.Convert(err), encodeTrailers(err)} }
 
 // Refuse ends a unary call without an allocation. It is allowed only in Method.HandleMessage, for a call that has
 // no output and was not passed to Method.AdmitMessage. The stream then serves another call.

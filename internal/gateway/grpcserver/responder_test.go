@@ -14,7 +14,9 @@ type recyclingHandler struct {
 }
 
 func (h *recyclingHandler) FinishBatch(bool) {}
-func (h *recyclingHandler) Recycle()         { h.recycleCount++ }
+
+func (h *recyclingHandler) StartQueuedCalls() bool { return false }
+func (h *recyclingHandler) Recycle()               { h.recycleCount++ }
 
 func (h *recyclingHandler) FindMethod(string) (*Method, error) {
 	return &Method{MaxMessageSize: testMessageSize, HandleMessage: func(stream *Stream, _ []byte) {

@@ -51,18 +51,20 @@ func (w *readWindow) addRead(key string, done func(*wire.ReadReply)) {
 		w.reader.openRead(w, key, 0, done)
 		return
 	}
-	w.pushRead(key, w.reader.loop.GetTime(), done)
-}
-
-func (w *readWindow) pushRead(key string, startTime time.Duration, done func(*wire.ReadReply)) {
-	scope := w.reader.view.GetState().GetLayout().ParseScope(key)
-	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, startTime)
+	scope, now := w.reader.view.GetState().GetLayout().ParseScope(key), w.reader.loop.GetTime()
+	if w.waiting.AdmitRequest(now, scope.Type, scope.Namespace) {
+		w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, now)
+	} else {
+		done(&wire.ReadReply{Header: wire.Header{Status: wire.StatusOverloaded}})
+	}
 }
 
 // returnRead replaces releaseRead for a read that a later batch must repeat.
 func (w *readWindow) returnRead(key string, startTime time.Duration, done func(*wire.ReadReply)) {
 	w.size, w.openCount, w.lastBusyTime = max(w.size-1, minBusyWindowSize), w.openCount-1, w.reader.loop.GetTime()
-	w.pushRead(key, startTime, done)
+	scope := w.reader.view.GetState().GetLayout().ParseScope(key)
+	w.waiting.RecordRepetition()
+	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, startTime)
 	w.triggerAdmission()
 }
 
@@ -81,6 +83,9 @@ func (w *readWindow) releaseRead(latency time.Duration) {
 
 func (w *readWindow) admitReads() {
 	now := w.reader.loop.GetTime()
+	for _, refused := range w.waiting.RemoveRefused(now, func(waitingRead) bool { return true }) {
+		refused.done(&wire.ReadReply{Header: wire.Header{Status: wire.StatusOverloaded}})
+	}
 	for _, expired := range w.waiting.RemoveExpired(now, shardclient.RequestTimeout) {
 		expired.done(&wire.ReadReply{Header: wire.Header{Status: wire.StatusUnavailable}})
 	}

@@ -6,15 +6,21 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// journal/scale-overload.md has the measurements behind these limits.
+// journal/scale-overload.md and journal/overload-refusal.md have the measurements behind these limits.
 const (
-	// Each operation that succeeds within targetLatency widens a shard's window by one, up to
-	// maxWindowFactor times tuning.ShardClient.MinWindow, and each slower one narrows it. It returns to
-	// that minimum if the leader is silent or 1/retryingDivisor as many operations are being retried.
-	targetLatency   = 100 * time.Millisecond
+	// A shard's window starts at tuning.ShardClient.MinWindow, and grows up to maxWindowFactor times that. It returns to
+	// its start if the leader is silent or 1/retryingDivisor as many operations are being retried.
 	maxWindowFactor = 16
 	retryingDivisor = 4
+	// A reply is delayed if its latency exceeds both targetLatency and twice the shard's base latency. Each reply changes the window
+	// by up to windowGain, in proportion to its distance from that limit. At congestedWindow, the backlog waits where it can be refused.
+	// Without an overload, a window up to the initial one tolerates burstLatency instead of targetLatency.
+	targetLatency, burstLatency = 200 * time.Millisecond, time.Second
+	congestedWindow             = 64
+	windowGain                  = 0.75
 )
+
+var overloadRefusal = &wire.Refusal{Header: wire.Header{Status: wire.StatusOverloaded}}
 
 // groupKey names a group of shardState.waiting.
 type groupKey struct {
@@ -36,9 +42,18 @@ func (op *operation) start() {
 
 func (s *shardState) pushOperation(op *operation) {
 	scope := s.client.view.GetState().GetLayout().ParseScope(op.key)
-	s.waiting.Push(groupKey{scope.Type, op.write != nil, op.getLargeBytes() > 0}, scope.Namespace, op, op.deadline-RequestTimeout)
+	key := groupKey{scope.Type, op.write != nil, op.getLargeBytes() > 0}
+	if op.canShed() && !s.waiting.AdmitRequest(s.client.loop.GetTime(), key, scope.Namespace) {
+		op.finish(overloadRefusal)
+		return
+	}
+	s.waiting.Push(key, scope.Namespace, op, op.deadline-RequestTimeout)
 	s.triggerAdmission()
 }
+
+// canShed reports whether an overload may refuse op. A recovery must end under any load, and the
+// uploads of large values already wait at their clients.
+func (op *operation) canShed() bool { return op.canRefuse() && !op.isFill && op.getLargeBytes() == 0 }
 
 // getLargeBytes returns the size of the operation's value if that is large, and otherwise zero.
 func (op *operation) getLargeBytes() int {
@@ -51,18 +66,32 @@ func (op *operation) getLargeBytes() int {
 func (s *shardState) isWindowFull() bool {
 	minWindow := s.client.loop.Tuning.ShardClient.MinWindow
 	if s.operations.Len() >= minWindow && (s.leader == 0 || s.isLeaderSilent() || s.retryingCount >= minWindow/retryingDivisor) {
-		s.window = minWindow
+		s.window = min(s.window, float64(minWindow))
 	}
-	return s.operations.Len() >= s.window
+	return s.operations.Len() >= int(s.window)
 }
 
-// adjustWindow accounts for an operation that the leader has just answered.
-func (s *shardState) adjustWindow() {
-	minWindow := s.client.loop.Tuning.ShardClient.MinWindow
-	if s.latency <= targetLatency {
-		s.window = min(s.window+1, maxWindowFactor*minWindow)
-	} else {
-		s.window = max(s.window-1, minWindow)
+// adjustWindow accounts for op, which the leader has just answered. Its latency includes its retries and copies.
+func (s *shardState) adjustWindow(op *operation) {
+	if op.getLargeBytes() > 0 {
+		return
+	}
+	now, initialWindow := s.client.loop.GetTime(), float64(s.client.loop.Tuning.ShardClient.MinWindow)
+	latency, lowestWindow := now-op.admissionTime, min(congestedWindow, initialWindow)
+	// The base latency rises only at the lowest window, so that a distant shard regains its window. It is bounded, because
+	// the queue of other clients raises it too.
+	if latency < s.baseLatency || s.window == lowestWindow {
+		s.baseLatency += (min(latency, burstLatency/2) - s.baseLatency) / congestedWindow
+	}
+	target := max(targetLatency, 2*s.baseLatency)
+	if s.window <= initialWindow && !s.waiting.IsOverloaded(now) {
+		target = burstLatency
+	}
+	switch ratio, openCount := float64(latency)/float64(target), float64(s.operations.Len()); {
+	case ratio > 1:
+		s.window = max(min(s.window, openCount+1)-(1-1/ratio)*windowGain, lowestWindow)
+	case s.window < max(initialWindow, 2*openCount):
+		s.window = min(s.window+(1-ratio)*windowGain, maxWindowFactor*initialWindow)
 	}
 }
 
@@ -70,6 +99,9 @@ func (s *shardState) adjustWindow() {
 func (s *shardState) admitOperations() {
 	loop := s.client.loop
 	now := loop.GetTime()
+	for _, op := range s.waiting.RemoveRefused(now, (*operation).canShed) {
+		op.finish(overloadRefusal)
+	}
 	for _, op := range s.waiting.RemoveExpired(now, RequestTimeout) {
 		op.dispatch()
 	}

@@ -158,7 +158,7 @@ func TestClosedLoopClientsDoNotStarveTheBacklog(t *testing.T) {
 	})
 	s.RunFor(RequestTimeout + time.Second)
 	require.Positive(t, statusCounts[wire.StatusOK])
-	require.Zero(t, statusCounts[wire.StatusUnavailable])
+	require.Len(t, statusCounts, 1)
 }
 
 func TestFloodDelaysNoOtherTypeOrNamespaceBeyondTheWindow(t *testing.T) {

@@ -42,7 +42,9 @@ type shardState struct {
 	// empty, one of those is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[groupKey, *operation]
 	triggerAdmission func()
-	window           int
+	window           float64
+	// baseLatency estimates latency without a queue; see adjustWindow.
+	baseLatency time.Duration
 	// retryingCount is the number of elements of operations with isRetrying set.
 	retryingCount int
 	retries       retryBudget
@@ -61,7 +63,7 @@ type shardState struct {
 func (c *Client) getShard(id domain.ShardID) *shardState {
 	shard := c.shards[id]
 	if shard == nil {
-		shard = &shardState{client: c, id: id, window: c.loop.Tuning.ShardClient.MinWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		shard = &shardState{client: c, id: id, window: float64(c.loop.Tuning.ShardClient.MinWindow), oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
 		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
 		shard.retries.initialize(c.loop)
 		c.shards[id] = shard

@@ -38,8 +38,10 @@ type operation struct {
 	// isFill marks an operation that runs only while its key has cluster.Recovery.IsRestoring.
 	isFill bool
 
-	shard   *shardState
-	element *list.Element
+	// The operation has been in the window of shard since admissionTime.
+	shard         *shardState
+	element       *list.Element
+	admissionTime time.Duration
 	// term is the term of the leader that the last call went to, at sendTime.
 	term     uint64
 	sendTime time.Duration
@@ -55,7 +57,7 @@ type operation struct {
 	retry      eventloop.Retry
 }
 
-// Read performs a linearizable point read. The reply has StatusOK, StatusUnavailable, or StatusBusy for a shard that is down.
+// Read performs a linearizable point read. The reply has StatusOK, StatusUnavailable, StatusOverloaded, or StatusBusy for a shard that is down.
 func (c *Client) Read(key string, done func(*wire.ReadReply)) { c.ResumeRead(key, 0, done) }
 
 // ResumeRead is Read for a request that has already spent waitTime of its RequestTimeout.
@@ -64,8 +66,8 @@ func (c *Client) ResumeRead(key string, waitTime time.Duration, done func(*wire.
 	op.start()
 }
 
-// Write performs write at most once. The reply has StatusOK, StatusNoSpace or StatusBusy, which mean that
-// nothing changed, or StatusUnavailable, which leaves the outcome unknown.
+// Write performs write at most once. The reply has StatusOK; StatusNoSpace, StatusBusy or StatusOverloaded, which mean
+// that nothing changed, or StatusUnavailable, which leaves the outcome unknown.
 func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 	c.newWrite(write, done).start()
 }
@@ -125,7 +127,7 @@ func (op *operation) setShard(shard *shardState) {
 	if op.shard = shard; shard == nil {
 		return
 	}
-	op.element = shard.operations.PushBack(op)
+	op.element, op.admissionTime = shard.operations.PushBack(op), op.client.loop.GetTime()
 	shard.largeBytes += op.getLargeBytes()
 	if !shard.startMonitor() && shard.leader == 0 {
 		shard.probeSilentLeader()
@@ -236,6 +238,7 @@ func (op *operation) send() {
 		if callNumber != op.callNumber {
 			// A late success counts only for the open attempt: a later one may still succeed where that of the reply did not.
 			if reply != nil && reply.GetHeader().Status == wire.StatusOK && op.shard == shard && term == shard.term && attempt == op.getAttempt() {
+				shard.adjustWindow(op)
 				op.finish(reply)
 			}
 			return
@@ -273,7 +276,7 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 		op.endAttempt(false)
 		op.retryLater()
 	default:
-		op.shard.adjustWindow()
+		op.shard.adjustWindow(op)
 		op.shard.retries.addSuccess()
 		op.finish(reply)
 	}

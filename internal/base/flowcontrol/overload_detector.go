@@ -1,0 +1,80 @@
+package flowcontrol
+
+import "time"
+
+// journal/overload-refusal.md has the measurements behind these limits.
+const (
+	// An interval lasts for overloadInterval, and then until the queue serves a request or is empty.
+	overloadInterval = 500 * time.Millisecond
+	// An overload begins after persistentIntervalCount consecutive intervals with a persistent backlog.
+	persistentIntervalCount = 3
+	// A backlog persists if its arrivals are at least these shares of its served requests. One below largeBacklogCount
+	// must grow, because closed-loop clients keep it constant. A large one need not, because a limit of memory may bound it.
+	smallBacklogShare, largeBacklogShare = 9.0 / 8, 7.0 / 8
+	largeBacklogCount                    = 2048
+	// A backlog is long from minOverloadCount requests on, if it holds maxBurstDuration of work or one of its flows waits
+	// for maxFlowWait.
+	minOverloadCount = 128
+	maxBurstDuration = 1500 * time.Millisecond
+	maxFlowWait      = 3 * time.Second
+	// maxOverloadWait is the longest expected wait of a request that an overloaded queue accepts.
+	maxOverloadWait = 250 * time.Millisecond
+	// overloadTimeout is the longest actual wait. It ends the backlog from before the overload, which a heavy flow
+	// would serve only at its share.
+	overloadTimeout = 600 * time.Millisecond
+	// A flow of at most maxLightFlowLength requests has no such timeout, and may expect to wait for maxBurstDuration.
+	maxLightFlowLength = 4
+	// An overload ends overloadLifetime after its start or its last refusal.
+	overloadLifetime = time.Second
+)
+
+// overloadDetector tells an overload from the backlogs that need no refusal. An overload is a long backlog that
+// persists while it is being served. That of a burst shrinks, and that of an election is not served.
+type overloadDetector struct {
+	overloadEnd time.Duration
+	// persistentCount is the number of the last intervals with a persistent backlog and no overload.
+	persistentCount int
+	// serviceRate is in requests a second, and positive in an overload.
+	serviceRate float64
+
+	// These fields describe the interval since intervalStart.
+	intervalStart, maxWait    time.Duration
+	arrivalCount, servedCount int
+	hasRefused, wasEmpty      bool
+}
+
+func (d *overloadDetector) recordRefusal(now time.Duration) {
+	d.hasRefused, d.overloadEnd = true, now+overloadLifetime
+}
+
+// advanceInterval precedes each change of the queue, which holds queuedCount requests.
+func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int) {
+	d.wasEmpty = d.wasEmpty || queuedCount == 0
+	elapsed := now - d.intervalStart
+	if elapsed < overloadInterval || d.servedCount <= 0 && !d.wasEmpty {
+		return
+	}
+	if !d.wasEmpty {
+		d.serviceRate = (d.serviceRate + float64(d.servedCount)/elapsed.Seconds()) / 2
+	} else if d.hasRefused {
+		// The queue could have served more.
+		d.serviceRate *= 2
+	}
+	minShare := smallBacklogShare
+	if queuedCount >= largeBacklogCount {
+		minShare = largeBacklogShare
+	}
+	if d.persistentCount++; d.wasEmpty || now < d.overloadEnd || float64(d.arrivalCount) < minShare*float64(d.servedCount) {
+		d.persistentCount = 0
+	}
+	if d.persistentCount >= persistentIntervalCount && queuedCount >= minOverloadCount &&
+		(d.exceedsWait(queuedCount, maxBurstDuration) || d.maxWait >= maxFlowWait) {
+		d.overloadEnd = now + overloadLifetime
+	}
+	*d = overloadDetector{overloadEnd: d.overloadEnd, persistentCount: d.persistentCount, serviceRate: d.serviceRate, intervalStart: now}
+}
+
+// exceedsWait reports whether requestCount requests take longer than wait to serve.
+func (d *overloadDetector) exceedsWait(requestCount int, wait time.Duration) bool {
+	return float64(requestCount) > d.serviceRate*wait.Seconds()
+}

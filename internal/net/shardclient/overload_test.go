@@ -1,0 +1,174 @@
+package shardclient
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+const (
+	shardCapacity = 2000
+	lightKey      = "/registry/pods/light/a"
+)
+
+// loadedShard is a scripted shard that commits shardCapacity writes a second in order, and the clients of several gateways.
+type loadedShard struct {
+	*world.World
+	gateways []*world.Node
+	clients  []*Client
+	// idleTime is when the shard has committed all received writes. Each reply takes extraLatency more.
+	idleTime, extraLatency time.Duration
+	receivedKeys           map[string]bool
+	writeCount             int
+	results                []writeResult
+}
+
+type writeResult struct {
+	key              string
+	status           wire.Status
+	endTime, latency time.Duration
+}
+
+func startLoadedShard(t *testing.T, gatewayCount int) *loadedShard {
+	s := &loadedShard{World: world.New(1), receivedKeys: map[string]bool{}}
+	t.Cleanup(s.Close)
+	leader, header := s.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+	answerProbes(leader, &header)
+	replyTimes := map[domain.RequestID]time.Duration{}
+	eventloop.Handle(leader, func(caller eventloop.Caller, request *wire.WriteRequest) {
+		if s.receivedKeys[request.Key] = true; replyTimes[request.Request] == 0 {
+			s.idleTime = max(s.idleTime, s.GetTime()) + time.Second/shardCapacity
+			replyTimes[request.Request] = s.idleTime + s.extraLatency
+		}
+		leader.RunAfter(max(replyTimes[request.Request]-s.GetTime(), 0), func() { leader.Reply(caller, &wire.WriteReply{Header: header}) })
+	})
+	for index := range gatewayCount {
+		gateway, view := s.StartNode(domain.NodeID(2+index)), newView([]domain.NodeID{1})
+		view.GetState().KeyPrefix = keyspace.DefaultPrefix
+		s.gateways = append(s.gateways, gateway)
+		gateway.Run(func() { s.clients = append(s.clients, New(gateway.Loop, view, func() domain.Revision { return 1 })) })
+	}
+	return s
+}
+
+func (s *loadedShard) sendWrite(key string) {
+	index, startTime := s.writeCount%len(s.gateways), s.GetTime()
+	s.writeCount++
+	s.gateways[index].Run(func() {
+		s.clients[index].Write(wire.Write{Key: key}, func(reply *wire.WriteReply) {
+			s.results = append(s.results, writeResult{key, reply.Status, s.GetTime(), s.GetTime() - startTime})
+		})
+	})
+}
+
+// offerLoad returns the writes that end meanwhile. Half of the new ones are in one namespace, and two a second write lightKey.
+func (s *loadedShard) offerLoad(factor float64, duration time.Duration) []writeResult {
+	const stepDuration = 5 * time.Millisecond
+	firstResult := len(s.results)
+	for step := range int(duration / stepDuration) {
+		for index := range int(factor * shardCapacity * stepDuration.Seconds()) {
+			s.sendWrite(fmt.Sprintf("/registry/pods/n%d/%d", s.Random.IntN(2)*s.Random.IntN(20), s.writeCount+index<<32))
+		}
+		if step%100 == 0 {
+			s.sendWrite(lightKey)
+		}
+		s.RunFor(stepDuration)
+	}
+	return s.results[firstResult:]
+}
+
+func requireSuccesses(t *testing.T, results []writeResult, maxLatency time.Duration) {
+	require.NotEmpty(t, results)
+	for _, result := range results {
+		require.True(t, result.status == wire.StatusOK && result.latency <= maxLatency, "%+v", result)
+	}
+}
+
+// A shard whose replicas load their caches is the same case.
+func TestOverloadKeepsTheRateOfSuccessesAndIsRefusedPromptly(t *testing.T) {
+	for _, test := range []struct {
+		factor       float64
+		gatewayCount int
+	}{{2, 1}, {4, 1}, {2, 4}, {4, 8}, {8, 20}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s := startLoadedShard(t, test.gatewayCount)
+			s.offerLoad(test.factor, 10*time.Second)
+			for second := range 10 {
+				successCount := 0
+				for _, result := range s.offerLoad(test.factor, time.Second) {
+					if result.status == wire.StatusOK {
+						successCount++
+					} else {
+						require.True(t, result.latency < time.Second && result.key != lightKey, "%+v", result)
+					}
+				}
+				require.GreaterOrEqual(t, successCount, shardCapacity*9/10, "second %d", second)
+			}
+			s.offerLoad(0.5, 5*time.Second)
+			requireSuccesses(t, s.offerLoad(0.5, 2*time.Second), 25*time.Millisecond)
+			for _, result := range s.results {
+				require.True(t, result.status == wire.StatusOK || result.status == wire.StatusOverloaded && (result.key == lightKey || !s.receivedKeys[result.key]), "%+v", result)
+			}
+			// The next burst is waited out again.
+			requireSuccesses(t, append(s.offerLoad(4, 400*time.Millisecond), s.offerLoad(0.5, 4*time.Second)...), 4*time.Second)
+		})
+	}
+}
+
+func TestBacklogThatEndsByItselfIsNotRefused(t *testing.T) {
+	for name, createBacklog := range map[string]func(*loadedShard){
+		"a burst of five seconds of work": func(s *loadedShard) { s.offerLoad(50, 100*time.Millisecond) },
+		"twice the capacity for a second": func(s *loadedShard) { s.offerLoad(2, time.Second) },
+		"a stall of three seconds":        func(s *loadedShard) { s.idleTime = s.GetTime() + 3*time.Second },
+		"a latency of 500 ms":             func(s *loadedShard) { s.extraLatency = 500 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startLoadedShard(t, 1)
+			s.offerLoad(0.5, time.Second)
+			createBacklog(s)
+			s.offerLoad(0.5, 15*time.Second)
+			requireSuccesses(t, s.results, RequestTimeout)
+			requireSuccesses(t, s.offerLoad(0.5, time.Second), s.extraLatency+25*time.Millisecond)
+		})
+	}
+}
+
+// The shard answers 40 writes of 1 MiB a second.
+func TestClosedLoopWritersAreServedInOrder(t *testing.T) {
+	for _, writerCount := range []int{32, 64, 160} {
+		w := world.New(1)
+		t.Cleanup(w.Close)
+		leader, header := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+		answerProbes(leader, &header)
+		eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.WriteRequest) {
+			leader.RunAfter(100*time.Millisecond, func() { leader.Reply(caller, &wire.WriteReply{Header: header}) })
+		})
+		gateway, value := w.StartNode(2), make([]byte, 1<<20)
+		var results []writeResult
+		gateway.Run(func() {
+			client := New(gateway.Loop, newView([]domain.NodeID{1}), func() domain.Revision { return 1 })
+			var sendWrite func()
+			sendWrite = func() {
+				startTime := w.GetTime()
+				client.Write(wire.Write{Key: "key", Value: value}, func(reply *wire.WriteReply) {
+					results = append(results, writeResult{status: reply.Status, latency: w.GetTime() - startTime})
+					sendWrite()
+				})
+			}
+			for range writerCount {
+				sendWrite()
+			}
+		})
+		w.RunFor(RequestTimeout + 2*time.Second)
+		require.Greater(t, len(results), 800)
+		requireSuccesses(t, results, time.Duration(writerCount)*time.Second/36)
+	}
+}
