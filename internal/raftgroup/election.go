@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/net/health"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 )
 
 // Only leaders tick raft. Followers time elections here instead, because raft draws its timeouts
@@ -183,7 +184,7 @@ func (e *elector) getAttestationLatency() time.Duration {
 	if e.getCoordinatorLatency == nil {
 		return 0
 	}
-	return min(e.getCoordinatorLatency(), minDistantLatency)
+	return min(e.getCoordinatorLatency(), latency.MinDistantLatency)
 }
 
 // resolveSplitVote runs after this replica has refused the vote request of otherCandidate in the current term. If this replica
@@ -206,7 +207,7 @@ func (e *elector) getNearestRoundTrip() time.Duration {
 func (e *elector) getVoteRoundTrip() time.Duration {
 	nearest := e.getNearestRoundTrip()
 	if candidate := domain.ReplicaID(e.core.hardState.GetVote()); e.core.applied.Term != e.core.GetTerm() {
-		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantLatency))
+		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, latency.MinDistantLatency))
 	}
 	return nearest
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rollback"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -24,13 +25,13 @@ type (
 )
 
 const (
-	IgnoreDelay                    = ignoreDelay
+	IgnoreDelay                    = latency.IgnoreDelay
 	LeaderTimeout                  = leaderTimeout
 	MaxAppendBytes                 = catchup.MaxAppendBytes
-	MaxLeaderStallAge              = maxLeaderStallAge
-	StalledDiskLatency             = stalledDiskLatency
+	MaxLeaderStallAge              = latency.MaxLeaderStallAge
+	StalledDiskLatency             = latency.StalledDiskLatency
 	TransferAcknowledgementTimeout = transferAcknowledgementTimeout
-	TransferDelay                  = transferDelay
+	TransferDelay                  = latency.TransferDelay
 	VoteBackoffLifetime            = voteBackoffLifetime
 )
 
@@ -48,9 +49,8 @@ func (g *Group) GetPendingChangeIndex() uint64           { return g.reconfigurer
 func (g *Group) GetRetainedLog() *raftstore.RetainedLog  { return g.truncator.retained }
 func (g *Group) GetStore() *raftstore.Store              { return g.store }
 func (g *Group) GetStoredPosition() wal.Position         { return g.appender.getStoredPosition() }
-func (g *Group) HasDiskPenalty() bool                    { return g.latencies.diskPenalty.IsActive }
+func (g *Group) HasDiskPenalty() bool                    { return g.latencies.GetReport().HasDiskPenalty }
 func (g *Group) IsForked() bool                          { return g.forkDetector.isForked }
-func (g *Group) IsPeerActive(id domain.ReplicaID) bool   { return g.peers.isPeerActive(id) }
 func (g *Group) IsRaftLeader() bool                      { return g.isRaftLeader }
 func (g *Group) ListMembers() []wire.ReplicaStatus       { return g.reconfigurer.buildGroupReply().Replicas }
 func (g *Group) RetryApply()                             { g.applier.retryApply() }
@@ -72,11 +72,7 @@ func (g *Group) Reconfigure(request *wire.ReconfigureRequest) (isComplete bool) 
 }
 
 func (g *Group) SetCoordinatorLatency(getLatency func() time.Duration) {
-	g.latencies.getCoordinatorLatency = getLatency
-}
-
-func (g *Group) TransferLeadership(node domain.NodeID) bool {
-	return g.transferrer.transferLeadership(node)
+	g.latencies.GetCoordinatorLatency = getLatency
 }
 
 func (g *Group) WrapPositionQuery(to domain.ReplicaID) wire.Message {

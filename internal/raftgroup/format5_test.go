@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -17,7 +18,7 @@ func TestFormat5CarriesValuesInTheFieldsOfV050(t *testing.T) {
 	}{
 		{raftMessage{Type: int32(raftpb.MsgPreVote), Applied: wal.Position{Index: 7, Term: 3}}, 7, 3},
 		{raftMessage{Type: int32(raftpb.MsgPreVoteResp), Applied: wal.Position{Index: 7, Term: 3}}, 7, 3},
-		{raftMessage{Type: int32(raftpb.MsgHeartbeatResp), QuorumLatency: 900}, 0, 900},
+		{raftMessage{Type: int32(raftpb.MsgHeartbeatResp), FollowerReport: latency.FollowerReport{QuorumLatency: 900}}, 0, 900},
 		{raftMessage{Type: int32(raftpb.MsgAppResp), Commit: 4, RejectHint: 5}, 4, 5},
 	} {
 		encoded, err := codec.AppendInVersion(nil, codec.Version5, &test.message)

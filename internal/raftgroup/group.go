@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/catchup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
@@ -52,7 +53,7 @@ type Group struct {
 	truncator     logTruncator
 	elector       elector
 	transferrer   leadershipTransferrer
-	latencies     latencyComparer
+	latencies     *latency.Comparer
 	leaderWaiters leaderWaitList
 	confirmer     confirmer
 	guardDriver   voteGuardDriver
@@ -111,11 +112,11 @@ func (g *Group) StartElections() {
 
 func (g *Group) handleTick() {
 	_, diskStallAge := g.set.GetLogWrites()
-	g.latencies.measureLatencies(diskStallAge)
+	g.latencies.MeasureLatencies(diskStallAge, g.store.GetLastWriteDuration())
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
-		g.latencies.transferToFasterFollower()
-		g.latencies.transferIfDiskIsStalled(diskStallAge)
+		g.latencies.TransferToFasterFollower()
+		g.latencies.TransferIfDiskIsStalled()
 		g.transferIfOutOfSpace()
 		if !g.isLeader && g.applier.cannotApply() { // The controller moves only a leadership that has begun.
 			g.transferrer.transferLeadership(0)
@@ -266,6 +267,17 @@ func (g *Group) RequestComparison() { g.comparer.RequestComparison() }
 // NewRecordRepairer may only be called while the machine is opened; see integrity.NewRecordRepairer.
 func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *integrity.RecordRepairer {
 	return integrity.NewRecordRepairer(g.loop, g.store, g, verifyRecord)
+}
+
+// IsPeerActive reports whether the replica has recently heard from the member id.
+func (g *Group) IsPeerActive(id domain.ReplicaID) bool { return g.peers.isPeerActive(id) }
+
+// IsTransferring reports whether the replica is passing its leadership on.
+func (g *Group) IsTransferring() bool { return g.raft.BasicStatus().LeadTransferee != 0 }
+
+// TransferLeadership implements latency.Group.
+func (g *Group) TransferLeadership(node domain.NodeID) bool {
+	return g.transferrer.transferLeadership(node)
 }
 
 // IsApplying reports whether a batch of entries is being applied in the background.

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/snapshot"
 )
@@ -13,8 +14,9 @@ func assembleGroup(s *Set, opened *raftstore.Database) *Group {
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.sender, g.comparer = snapshot.NewSender(loop, store, g, s.options.SnapshotChunkBytes), s.scrubber.NewComparer(g)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
+	g.latencies = latency.NewComparer(loop, g.Shard, g, s.options.GetCoordinatorLatency)
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, quorumLatency: &g.latencies.reportedLatency, host: s.owner,
+		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, store: store, getLatencyReport: g.latencies.GetReport, host: s.owner,
 		offerSnapshot: g.sender.OfferSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 		shouldWithholdEntries: g.shouldWithholdEntries, resolveSplitVote: g.elector.resolveSplitVote,
 	}
@@ -42,9 +44,6 @@ func assembleGroup(s *Set, opened *raftstore.Database) *Group {
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: s.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
-	g.latencies = latencyComparer{
-		loop: loop, core: core, peers: peers, getCoordinatorLatency: s.options.GetCoordinatorLatency, transferLeadership: g.transferrer.transferLeadership,
-	}
 	g.leaderWaiters = leaderWaitList{loop: loop, core: core}
 	g.confirmer = confirmer{loop: loop, core: core, outbox: &g.outbox, confirmedNumbers: map[domain.ReplicaID]uint64{}}
 	g.guardDriver = voteGuardDriver{

@@ -97,7 +97,7 @@ func (g *Group) transferIfOutOfSpace() {
 		return
 	}
 	for _, id := range g.applied.Voters {
-		if g.hasSpace(id, diskspace.ThresholdSnapshot) && !g.latencies.isSlowSuccessor(id.GetNode()) && g.transferrer.transferLeadership(id.GetNode()) {
+		if g.hasSpace(id, diskspace.ThresholdSnapshot) && !g.latencies.IsSlowSuccessor(id.GetNode()) && g.transferrer.transferLeadership(id.GetNode()) {
 			return
 		}
 	}

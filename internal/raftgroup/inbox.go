@@ -96,7 +96,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 		fallthrough
 	case raftpb.MsgApp:
-		if g.latencies.shouldIgnoreLeader(message.From.GetNode(), message.Term) {
+		if g.latencies.ShouldIgnoreLeader(message.From.GetNode(), message.Term) {
 			return
 		}
 		g.elector.recordLeaderMessage(message.Term)
@@ -122,7 +122,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		sender.isCatchingUp = message.IsCatchingUp
-		g.latencies.recordReport(g.peers.getPeer(message.From), message.QuorumLatency)
+		g.latencies.RecordReport(message.From, message.FollowerReport)
 	case raftpb.MsgPreVote:
 		if g.isRaftLeader {
 			g.peers.getPeer(message.From).contactTime = 0 // The sender does not follow this leader.

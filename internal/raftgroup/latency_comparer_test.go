@@ -77,6 +77,30 @@ func TestLeaderWithAStalledDiskTransfersToRecoveredFollowers(t *testing.T) {
 	}
 }
 
+func TestLeaderTransfersAfterConsecutiveSlowWrites(t *testing.T) {
+	for _, test := range []struct {
+		diskDelay       time.Duration
+		entryCount      int
+		expectsTransfer bool
+	}{{2 * time.Second, 8, true}, {4 * time.Second, 8, true}, {time.Second, 8, false}, {4 * time.Second, 1, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startCluster(t, 3, rafthost.Options{})
+			leader, followers := c.waitForLeader(c.nodes)
+			c.RunFor(time.Second)
+			leader.MinDiskDelay = test.diskDelay
+			for second := range 8 {
+				if second < test.entryCount && leader.isLeader() {
+					c.proposeEntry(leader, []byte("slow"))
+				}
+				if c.RunFor(time.Second); second+1 == test.entryCount {
+					leader.MinDiskDelay = 0
+				}
+			}
+			require.Equal(t, test.expectsTransfer, slices.ContainsFunc(followers, (*testNode).isLeader))
+		})
+	}
+}
+
 func TestSimilarlySlowDisksCauseNoTransfer(t *testing.T) {
 	c := startCluster(t, 3, rafthost.Options{})
 	leader, _ := c.waitForLeader(c.nodes)

@@ -2,12 +2,12 @@ package raftgroup
 
 import (
 	"hash/crc32"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -38,9 +38,9 @@ type raftMessage struct {
 	StorageListsVersion uint64
 	// Applied may be the sender's last applied entry, in a pre-vote and its answer; see Group.learnCommitIndex.
 	Applied wal.Position
-	// QuorumLatency and IsCatchingUp describe the sender, in a MsgHeartbeatResp.
-	QuorumLatency time.Duration
-	IsCatchingUp  bool
+	// FollowerReport and IsCatchingUp describe the sender, in a MsgHeartbeatResp.
+	latency.FollowerReport
+	IsCatchingUp bool
 	// deferral is not encoded.
 	deferral wire.Deferral
 }
@@ -60,6 +60,8 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version7) {
 		c.CodeBool(&m.IsCatchingUp)
+		codec.CodeInt(c, &m.DiskLatency)
+		c.CodeBool(&m.HasDiskPenalty)
 	}
 }
 

@@ -1,13 +1,12 @@
 package raftgroup
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/latency"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 )
 
@@ -21,13 +20,13 @@ import (
 // request names. A leader may still send entries before it has written them, because after a crash it
 // never leads that term again, and raft counts its own copy only once that is durable.
 type outbox struct {
-	loop          *eventloop.Loop
-	core          *raftCore
-	peers         *peerSet
-	voteGate      *voteGate
-	store         *raftstore.Store
-	quorumLatency *time.Duration
-	host          interface {
+	loop             *eventloop.Loop
+	core             *raftCore
+	peers            *peerSet
+	voteGate         *voteGate
+	store            *raftstore.Store
+	getLatencyReport func() latency.FollowerReport
+	host             interface {
 		IsDiskVerified() bool
 	}
 	shouldWithholdEntries func(to domain.ReplicaID, previousIndex uint64) bool
@@ -80,7 +79,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		encoded.Applied.Index, encoded.Applied.Term = o.core.applied.Index, o.core.applied.Term
 	}
 	if message.GetType() == raftpb.MsgHeartbeatResp {
-		encoded.QuorumLatency, encoded.IsCatchingUp = max(*o.quorumLatency, 1), o.core.IsCatchingUp()
+		encoded.FollowerReport, encoded.IsCatchingUp = o.getLatencyReport(), o.core.IsCatchingUp()
 	}
 	encoded.DataChecksum = encoded.computeDataChecksum()
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)

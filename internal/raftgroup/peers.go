@@ -39,14 +39,6 @@ type peer struct {
 	acknowledgedIndex uint64
 	// hasExceededLogLimit is true from a truncation of entries that the peer needed after its snapshot, until it has caught up.
 	hasExceededLogLimit bool
-	// The peer has reported no current stall to the leader of healthyTerm since healthyTime.
-	healthyTerm uint64
-	healthyTime time.Duration
-	// Before transferRetryTime, a leader with a stalled disk starts no further transfer to the peer.
-	transferRetryTime time.Duration
-	// quorumLatency is the peer's last report. It has been far below that of the leader of fasterTerm since fasterTime.
-	quorumLatency, fasterTime time.Duration
-	fasterTerm                uint64
 }
 
 // peerSet is what a replica knows about the other members.

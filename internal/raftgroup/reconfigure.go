@@ -50,7 +50,7 @@ func (s *Set) registerAdminHandlers() {
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
 		if group := s.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
-			if reply.IsComplete = request.Node == s.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
+			if reply.IsComplete = request.Node == s.loop.ID; !reply.IsComplete && !group.latencies.IsSlowSuccessor(request.Node) {
 				group.transferrer.transferLeadership(request.Node)
 			}
 			s.loop.Reply(caller, reply)

@@ -90,6 +90,16 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	return cost
 }
 
+// sharesSlowDisk reports whether leader's disk is above health.SlowDiskLatency, and so many other voters' disks are similarly
+// slow that each election and commit of shard would wait for one.
+func (c *leaderController) sharesSlowDisk(shard cluster.Shard, leader domain.NodeID) bool {
+	getLatency := func(node domain.NodeID) time.Duration { return c.Catalog.GetContact(node).Report.Latencies.Disk }
+	fast := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool {
+		return !c.isReportOverdue(id.GetNode()) && getLatency(id.GetNode()) > max(health.SlowDiskLatency, getLatency(leader)/3)
+	})
+	return getLatency(leader) > health.SlowDiskLatency && 2*len(fast) <= len(shard.ListVoters())
+}
+
 func lacksMajority(shard cluster.Shard, unreachablePeers []domain.NodeID) bool {
 	if len(unreachablePeers) == 0 {
 		return false

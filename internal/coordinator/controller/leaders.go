@@ -148,6 +148,7 @@ func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Sha
 		} else if known.origin == known.group.Leader && leaderCost == 0 || !shard.HasReplicaOn(known.origin) {
 			known.origin = 0
 		}
+	case leaderCost == costSlow && c.sharesSlowDisk(shard, known.group.Leader):
 	case leaderCost == costSlow:
 		if group.MustMove = true; known.origin == 0 && shard.ID != domain.CatalogShard {
 			known.origin = known.group.Leader

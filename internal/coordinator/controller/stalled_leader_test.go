@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -90,16 +88,40 @@ func TestStalledLeaderIsReplacedBesideAStalledShard(t *testing.T) {
 	c.requireLeaderReplacement(nodes, "/registry/events/default/a")
 }
 
-func TestKnownIssueStalledShardHidesASlowDisk(t *testing.T) {
+func TestStatusNamesEachStalledDiskOfAShard(t *testing.T) {
 	c, nodes := startOverlappingShards(t)
 	c.RunFor(3 * time.Second)
 	defer c.stallDisks(nodes, podKey, "/registry/events/default/a")()
 	c.RunFor(20 * time.Second)
-	var violation error
-	if c.findProblem("has a slow disk") == nil {
-		violation = errors.New("status names no slow disk")
+	for _, id := range nodes {
+		require.NotNil(t, c.findProblem(fmt.Sprintf("node %d has a slow disk", id)), "node %d", id)
 	}
-	knownissue.ExpectFailure(t, violation, "no slow disk")
+}
+
+func TestSlowLeaderBesideASlowShardLosesOnlyTheOtherShard(t *testing.T) {
+	c, nodes := startOverlappingShards(t)
+	slowLeader := nodes[2]
+	c.waitUntil("one node leads both shards", func() bool {
+		c.processes[gatewayID].Run(func() {
+			request := &wire.TransferRequest{Target: wire.Target{Shard: 2}, Node: slowLeader}
+			c.nodes[gatewayID].Loop.Call(c.nodes[nodes[0]].Host.FindGroup(2).GetLeader(), request, time.Second, func(wire.Message, error) {})
+		})
+		return len(c.listLedShards(slowLeader)) == 2
+	})
+	c.RunFor(20 * time.Second)
+	require.Equal(t, 1, c.countElections(func() {
+		for _, id := range nodes {
+			c.processes[id].MinDiskDelay = 600 * time.Millisecond
+		}
+		for range 100 {
+			c.startPuts(podKey, "/registry/events/default/a")
+			c.RunFor(200 * time.Millisecond)
+		}
+	}))
+	require.Equal(t, []domain.ShardID{2}, c.listLedShards(slowLeader))
+	for _, id := range nodes {
+		c.processes[id].MinDiskDelay = 0
+	}
 }
 
 // deletePodsWithSlowDisks delays each disk write of nodes by 3 s, and returns the error of a range delete after 20 s of puts.
@@ -122,13 +144,13 @@ func (c *testCluster) deletePodsWithSlowDisks(nodes ...domain.NodeID) (err error
 	return err
 }
 
-func TestKnownIssueSlowLeaderBesideASlowShardFailsRangeDeletes(t *testing.T) {
+func TestSlowLeaderBesideASlowShardFailsNoRangeDelete(t *testing.T) {
 	t.Run("only the leader is slow", func(t *testing.T) {
 		c, _ := startOverlappingShards(t)
 		require.NoError(t, c.deletePodsWithSlowDisks(c.GetStatus().Shards[0].Leader))
 	})
 	c, nodes := startOverlappingShards(t)
-	knownissue.ExpectFailure(t, c.deletePodsWithSlowDisks(nodes...), "shard 1 has not fenced the range")
+	require.NoError(t, c.deletePodsWithSlowDisks(nodes...))
 }
 
 // checkDistantLeaderReplacement gives all links roundTrip and stalls the leader's disk. It returns an error unless
@@ -157,9 +179,9 @@ func checkDistantLeaderReplacement(t *testing.T, roundTrip time.Duration) error 
 	return fmt.Errorf("puts fail, and the stalled node %d still leads after %v", leader, timeout)
 }
 
-func TestKnownIssueDistantFollowersKeepAStalledLeader(t *testing.T) {
+func TestDistantFollowersReplaceAStalledLeader(t *testing.T) {
 	t.Run("round trip below 1 s", func(t *testing.T) { require.NoError(t, checkDistantLeaderReplacement(t, 900*time.Millisecond)) })
-	knownissue.ExpectFailure(t, checkDistantLeaderReplacement(t, 1100*time.Millisecond), "still leads")
+	require.NoError(t, checkDistantLeaderReplacement(t, 1100*time.Millisecond))
 }
 
 func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {

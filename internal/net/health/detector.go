@@ -21,6 +21,8 @@ const (
 	maxRecoveryDelay = 10 * time.Minute
 	// stalledLatency is slow even if no peer has a measurement, as when their writes have long finished.
 	stalledLatency = time.Second
+	// SlowDiskLatency is the latency above which a disk is compared with the second fastest peer, since two followers can replace a leader.
+	SlowDiskLatency = stalledLatency / 4
 	// idleDiskDelay is how long after a stall a disk without writes starts to recover.
 	idleDiskDelay = 30 * time.Second
 	// Large values delay everything else on any node, and would follow a leadership to its successor. At saturatingRate
@@ -69,15 +71,22 @@ func (d *Detector) AddSample(now time.Duration, thresholds tuning.Placement, own
 	}
 }
 
+// HasStalledDisk reports whether the disk is slow whatever its peers' latencies are.
+func (m *Sample) HasStalledDisk() bool { return m.Disk > stalledLatency+m.getLargeValueDelay() }
+
+func (m *Sample) getLargeValueDelay() time.Duration {
+	return stalledLatency * time.Duration(min(m.LargeValueRate, saturatingRate)) / saturatingRate
+}
+
 // HasRecovered reports whether own is within the thresholds at which the recovery delay of a slow node starts.
 func HasRecovered(thresholds tuning.Placement, own Sample, peers []Sample) bool {
 	return findSlowResource(own, peers, recoveryRatio, thresholds.MinExcessLatency*3/4) == ""
 }
 
-// findSlowResource compares own with the upper median of peers, so only a minority can be slow. A slow
+// findSlowResource compares own with the upper median of peers, so only a minority can be slow, except above SlowDiskLatency. A slow
 // CPU raises all three latencies, so it is examined first.
 func findSlowResource(own Sample, peers []Sample, ratio int, minExcess time.Duration) cluster.Resource {
-	minExcess += stalledLatency * time.Duration(min(own.LargeValueRate, saturatingRate)) / saturatingRate
+	minExcess += own.getLargeValueDelay()
 	for _, resource := range []cluster.Resource{cluster.ResourceCPU, cluster.ResourceDisk, cluster.ResourceNetwork} {
 		var latencies []time.Duration
 		for _, peer := range peers {
@@ -92,6 +101,8 @@ func findSlowResource(own Sample, peers []Sample, ratio int, minExcess time.Dura
 		median, excess := latencies[len(latencies)/2], minExcess
 		if resource == cluster.ResourceNetwork {
 			excess *= 2
+		} else if resource == cluster.ResourceDisk && own.Disk > SlowDiskLatency {
+			median = latencies[min(1, len(latencies)-1)]
 		}
 		if own.GetLatency(resource) > max(median*time.Duration(ratio), median+excess) {
 			return resource

@@ -166,6 +166,9 @@ func (w *logWriter) GetWriteAge() time.Duration {
 	return w.loop.GetTime() - w.startTime
 }
 
+// GetLastWriteDuration returns how long the last finished write took.
+func (w *logWriter) GetLastWriteDuration() time.Duration { return w.lastDuration }
+
 // SuspendIfIdle stops the writer if it has nothing left to do, and reports whether it did.
 func (w *logWriter) SuspendIfIdle() bool {
 	w.isSuspended = !w.IsWriting && !w.hasPendingData() && len(w.callbacks) == 0

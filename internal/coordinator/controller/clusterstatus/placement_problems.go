@@ -29,10 +29,14 @@ func (r *Reporter) listPlacementProblems(state *cluster.State, types []admin.Typ
 		problems = append(problems, problem)
 	}
 	for _, node := range state.Nodes {
-		if r.Nodes.IsStillSlow(state, node) && r.Nodes.IsLive(node.ID) {
-			sample := r.Catalog.GetContact(node.ID).Report.Latencies
-			description := fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
+		sample, description := r.Catalog.GetContact(node.ID).Report.Latencies, ""
+		if r.Nodes.IsStillSlow(state, node) {
+			description = fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
 				node.ID, node.SlowResource, sample.GetLatency(node.SlowResource).Round(100*time.Microsecond))
+		} else if sample.HasStalledDisk() {
+			description = fmt.Sprintf("node %d has a slow disk (latency now %v), which delays the writes of its shards", node.ID, sample.Disk.Round(time.Millisecond))
+		}
+		if description != "" && r.Nodes.IsLive(node.ID) {
 			problems = append(problems, admin.Problem{
 				Description: description, AffectedTypes: listAffectedTypes(state, types, listHostedShards(state, node.ID)...), IsAdvisory: true,
 			})
