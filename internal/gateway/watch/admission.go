@@ -13,12 +13,16 @@ const (
 	// A topic has one source of about sourceBytes for each part of its span. watchBytes covers includedSourceCount.
 	sourceBytes         = 512
 	includedSourceCount = 8
-	// Once the further sources of all topics take deferredSourceRatio of Options.BufferBytes, a span gets sources for only
-	// one more replay and one live topic, and its other topics are deferred.
-	deferredSourceRatio = 0.5
+	// Once the further sources of all topics take deferredSourceRatio of Options.BufferBytes, a span gets sources for only one more
+	// replay, one additional replay and one live topic, and its other topics are deferred. guaranteedTopicCount topics of each other
+	// span do not count toward that limit, since no deferral could free them.
+	deferredSourceRatio  = 0.5
+	guaranteedTopicCount = 2
 	// At maxSourceRatio of Options.BufferBytes, but not below minSourceLimitBytes, a span without a topic is refused.
 	maxSourceRatio      = 2
 	minSourceLimitBytes = 1 << 20
+	// Where each read exceeds stalledTopicTimeout, released watchers lose their sources again. releaseInterval bounds the reads that this wastes.
+	releaseInterval = 10 * stalledTopicTimeout
 )
 
 // admission decides which topics have sources. It bounds their memory, and never changes which events a watcher gets.
@@ -26,6 +30,9 @@ type admission struct {
 	hub *Hub
 	// sources is charged with getExcessSourceBytes for each topic.
 	sources *flowcontrol.Budget
+	// guaranteedBytes has the part of that charge for each span's guaranteed topics at the last maintenance run, and totalGuaranteedBytes its sum.
+	guaranteedBytes      map[keyspace.Span]int64
+	totalGuaranteedBytes int64
 }
 
 // admissionRecord is what admission knows of a topic.
@@ -34,8 +41,12 @@ type admissionRecord struct {
 	revision domain.Revision
 	// hasStartedLive marks the topic that openStartTopic has exempted from deferral.
 	hasStartedLive bool
-	// waitStart is the topic's opening, or the last maintenance run at which the log had grown or awaitsShardOrClient was false.
+	// isAdditional marks the topic of admitAdditionalReplay.
+	isAdditional bool
+	// waitStart is the topic's opening, its last reply, or the last maintenance run at which the log had grown or awaitsShardOrClient was false.
 	waitStart revisionSample
+	// Before nextReleaseTime, releaseRecentWatchers does nothing.
+	nextReleaseTime time.Duration
 }
 
 func newAdmission(hub *Hub) *admission {
@@ -50,8 +61,27 @@ func (a *admission) exceedsSourceLimit(span keyspace.Span, limitBytes int64) boo
 	return a.sources.GetUsed() >= limitBytes && len(a.hub.getRoutes(span)) > includedSourceCount
 }
 
+func (a *admission) getDeferralLimit() int64 {
+	return int64(deferredSourceRatio * float64(a.hub.options.BufferBytes))
+}
+
 func (a *admission) lacksSourceMemory(span keyspace.Span) bool {
-	return a.exceedsSourceLimit(span, int64(deferredSourceRatio*float64(a.hub.options.BufferBytes)))
+	return a.exceedsSourceLimit(span, min(a.getDeferralLimit()+a.totalGuaranteedBytes-a.guaranteedBytes[span], a.sources.GetLimit()))
+}
+
+func (a *admission) measureGuaranteedTopics() {
+	if a.guaranteedBytes, a.totalGuaranteedBytes = nil, 0; a.sources.GetUsed() == 0 {
+		return
+	}
+	a.guaranteedBytes = map[keyspace.Span]int64{}
+	topicCounts := map[keyspace.Span]int{}
+	for _, t := range a.hub.topics {
+		if byteCount := getExcessSourceBytes(len(t.sources)); byteCount > 0 && topicCounts[t.span] < guaranteedTopicCount {
+			topicCounts[t.span]++
+			a.guaranteedBytes[t.span] += byteCount
+			a.totalGuaranteedBytes += byteCount
+		}
+	}
 }
 
 func (a *admission) shouldRefuseSpan(span keyspace.Span) bool {
@@ -84,7 +114,7 @@ func (a *admission) openStartTopic(span keyspace.Span, position, headerRevision 
 
 // revokeAdmission releases the sources and keeps the log.
 func (t *topic) revokeAdmission() {
-	t.admission.hasStartedLive = false
+	t.admission.hasStartedLive, t.admission.isAdditional = false, false
 	t.changeState(deferSources)
 }
 
@@ -109,17 +139,39 @@ func (t *topic) awaitsShardOrClient() bool {
 	return !t.isDeferred() && (!t.hasLiveWatcher() || slices.ContainsFunc(t.sources, (*source).awaitsShard))
 }
 
+func (t *topic) isStalled() bool {
+	return t.hub.loop.GetTime()-t.admission.waitStart.time >= stalledTopicTimeout
+}
+
+// isFarBehind reports whether the topic is a running replay with over maxLagRatio times the lag of position.
+func (t *topic) isFarBehind(position domain.Revision) bool {
+	return t.isReplaying() && !t.isStalled() && t.Log.Through < position && !t.hub.isWithinLagRatio(t.Log.Through, min(position, t.admission.revision-1))
+}
+
+// releaseRecentWatchers moves the watchers that have shared a replay for lack of memory, while it was deferred or stalled.
+func (t *topic) releaseRecentWatchers() {
+	now := t.hub.loop.GetTime()
+	if now >= t.admission.nextReleaseTime && t.isReplaying() && !t.isIndexedReplay() && !t.admission.hasStartedLive {
+		t.visitWatchers(func(w *watcher) {
+			if w.state == stateLive && !w.hasJoinedPass && t.isFarBehind(w.position) {
+				t.admission.nextReleaseTime = now + releaseInterval
+				w.moveToReplay()
+			}
+		})
+	}
+}
+
 // deferStalledTopics frees memory that other spans need. Of the topics of a span that have waited stalledTopicTimeout for a shard
 // or a client, it keeps the oldest that needs history and the oldest that needs none, which the watchers of the others share.
 func (a *admission) deferStalledTopics(now time.Duration) {
 	var stalled []*topic
 	for _, t := range a.hub.listActiveTopics() {
 		switch {
-		case t.lastCurrentTime > 0 || t.admission.hasStartedLive:
-			// Its watchers must not wait for a replay after the outage.
 		case t.Log.Through > t.admission.waitStart.revision || !t.awaitsShardOrClient():
 			t.admission.waitStart = revisionSample{now, t.Log.Through}
-		case now-t.admission.waitStart.time >= stalledTopicTimeout && a.lacksSourceMemory(t.span):
+		case t.lastCurrentTime > 0 || t.admission.hasStartedLive:
+			// Its watchers must not wait for a replay after the outage.
+		case t.isStalled() && a.exceedsSourceLimit(t.span, a.getDeferralLimit()):
 			stalled = append(stalled, t)
 		}
 	}
@@ -140,6 +192,10 @@ func (a *admission) deferStalledTopics(now time.Duration) {
 
 // admitDeferredTopics starts at most one replay for each span.
 func (a *admission) admitDeferredTopics() {
+	a.measureGuaranteedTopics()
+	for _, t := range a.hub.topics {
+		t.releaseRecentWatchers()
+	}
 	isVisited := map[keyspace.Span]bool{}
 	for _, t := range a.hub.listActiveTopics() {
 		if t.awaitsSources() && !isVisited[t.span] {
@@ -149,17 +205,19 @@ func (a *admission) admitDeferredTopics() {
 	}
 }
 
-// admitReplay attaches the oldest deferred topic of span whose watchers can share no other. Without memory, that waits
-// only for the replays of span that run at full speed, and thus for no client, other span or shard outside span.
+// admitReplay attaches the oldest deferred topic of span whose watchers can share no other. Without memory, that waits only for
+// the replays of span that run at full speed, and thus for no client, other span or shard outside span. See also admitAdditionalReplay.
 func (a *admission) admitReplay(span keyspace.Span) {
 	if a.lacksSourceMemory(span) {
 		deferBlockedTopics(a.hub.topicsBySpan[span])
 	}
 	waiting := shareAttachedTopics(a.hub.topicsBySpan[span])
-	if len(waiting) == 0 || (a.lacksSourceMemory(span) && slices.ContainsFunc(a.hub.topicsBySpan[span], (*topic).isReplaying)) {
+	if len(waiting) == 0 {
 		return
 	}
-	if positions := listCompactedPositions(waiting); len(positions) > 0 {
+	if a.lacksSourceMemory(span) && slices.ContainsFunc(a.hub.topicsBySpan[span], func(t *topic) bool { return t.isReplaying() && !t.admission.isAdditional }) {
+		a.admitAdditionalReplay(span, listPositions(waiting, func(*watcher) bool { return true }))
+	} else if positions := listPositions(waiting, (*watcher).mayNeedCompactedEvent); len(positions) > 0 {
 		// Binary search: either the upper half shares this topic, or the lower half expires.
 		a.hub.addTopic(span, positions[len(positions)/2], admitSources)
 	} else {
@@ -170,12 +228,33 @@ func (a *admission) admitReplay(span keyspace.Span) {
 	shareAttachedTopics(a.hub.topicsBySpan[span])
 }
 
-// listCompactedPositions returns the ascending positions of the live watchers that may need a compacted event.
-func listCompactedPositions(topics []*topic) (positions []domain.Revision) {
+// admitAdditionalReplay gives the most recent of positions, and those within maxLagRatio of its lag, a replay beside the running ones.
+// A span has one such replay, which is deferred again for a far more recent watcher. The others therefore still end.
+func (a *admission) admitAdditionalReplay(span keyspace.Span, positions []domain.Revision) {
+	latest := positions[len(positions)-1]
+	for _, t := range a.hub.topicsBySpan[span] {
+		if t.admission.isAdditional && t.isFarBehind(latest) {
+			t.revokeAdmission()
+		} else if t.isReplaying() && (t.admission.isAdditional || t.isStalled() && t.hasLiveWatcher()) {
+			return
+		}
+	}
+	if a.sources.GetUsed() < a.sources.GetLimit() {
+		index := slices.IndexFunc(positions, func(position domain.Revision) bool {
+			return position == latest || a.hub.isWithinLagRatio(position, latest)
+		})
+		a.hub.addTopic(span, positions[index], admitSources).admission.isAdditional = true
+	}
+}
+
+func (w *watcher) mayNeedCompactedEvent() bool { return w.getPosition()+1 < w.reportedCompactRevision }
+
+// listPositions returns the ascending positions of the selected live watchers.
+func listPositions(topics []*topic, isSelected func(*watcher) bool) (positions []domain.Revision) {
 	for _, t := range topics {
 		for _, w := range t.watchers {
-			if position := w.getPosition(); w.state == stateLive && position+1 < w.reportedCompactRevision {
-				positions = append(positions, position)
+			if w.state == stateLive && isSelected(w) {
+				positions = append(positions, w.getPosition())
 			}
 		}
 	}
@@ -210,7 +289,7 @@ func deferBlockedTopics(siblings []*topic) {
 }
 
 // shareAttachedTopics moves each live watcher of a deferred sibling to the most advanced attached one whose log starts at or
-// before its position. It returns the siblings that still await sources.
+// before its position, and is not far behind it. It returns the siblings that still await sources.
 func shareAttachedTopics(siblings []*topic) (waiting []*topic) {
 	attached := listAttachedTopics(siblings)
 	attached = attached[max(len(attached)-maxSearchedTopics, 0):]
@@ -222,7 +301,7 @@ func shareAttachedTopics(siblings []*topic) (waiting []*topic) {
 			if w.state != stateLive {
 				return
 			}
-			if to := selectTopic(attached, func(to *topic) bool { return to.Log.After <= w.getPosition() }); to != nil {
+			if to := selectTopic(attached, func(to *topic) bool { return to.Log.After <= w.getPosition() && !to.isFarBehind(w.getPosition()) }); to != nil {
 				w.moveTo(to)
 			}
 		})

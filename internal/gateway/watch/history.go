@@ -199,6 +199,8 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 			h.statistics.HistoryEvents += uint64(len(reply.Events))
 			storedBytes, decodedBytes := measureEvents(reply.Events)
 			t.replay.readBytes += storedBytes
+			h.uncreditedReadBytes += storedBytes
+			t.admission.waitStart.time = h.loop.GetTime()
 			s.updateReadWidth(&request, reply, storedBytes, decodedBytes)
 			s.FillGap(g, events, reply.Through)
 			// An eviction must not come between the last necessary reply and its delivery.

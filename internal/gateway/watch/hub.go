@@ -158,6 +158,8 @@ type Hub struct {
 	failoverTimer *eventloop.Timer
 	// combinationTimer belongs to scheduleCombination.
 	combinationTimer *eventloop.Timer
+	// uncreditedReadBytes belongs to creditPostponedReplays.
+	uncreditedReadBytes int64
 	// contactTimes has the time of the last update or suspicion of each node with a feed.
 	contactTimes map[domain.NodeID]time.Duration
 

@@ -45,7 +45,7 @@ type replayState struct {
 	// The replay from any revision through longThrough is long, unless isProbing holds. See probeWaitingWatchers.
 	longThrough domain.Revision
 	isProbe     bool
-	// probedBytes was readBytes when the watchers of a probe last returned.
+	// probedBytes was readBytes when the watchers of a probe last returned. creditPostponedReplays lowers it.
 	probedBytes int64
 }
 
@@ -76,6 +76,7 @@ func (h *Hub) orderReplays() {
 		}
 	}
 	slices.SortStableFunc(queue, compareQueueTimes)
+	h.creditPostponedReplays(queue)
 	// reservations has the highest Log.Through of the replays that have reserved each shard.
 	now, reservations := h.loop.GetTime(), map[domain.ShardID]domain.Revision{}
 	for _, t := range queue {
@@ -94,6 +95,16 @@ func (h *Hub) orderReplays() {
 		t.updateTimeSlice(now)
 		t.replay.hasReservation = !isPostponed && t.reserveShards(reservations, now)
 	}
+}
+
+// creditPostponedReplays divides the bytes that all replays have read since its last call among the postponed ones, which
+// could otherwise never probe their waiting watchers.
+func (h *Hub) creditPostponedReplays(queue []*topic) {
+	postponed := slices.DeleteFunc(slices.Clone(queue), func(t *topic) bool { return !t.replay.isPostponed })
+	for _, t := range postponed {
+		t.replay.probedBytes -= h.uncreditedReadBytes / int64(len(postponed))
+	}
+	h.uncreditedReadBytes = 0
 }
 
 func (t *topic) setPostponed(isPostponed bool) {

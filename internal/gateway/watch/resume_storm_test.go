@@ -208,6 +208,45 @@ func TestWatchesWithLittleHistoryDoNotWaitForAnOldPass(t *testing.T) {
 	require.Less(t, m.readEventCount, bulkCount*2/3)
 }
 
+// The recent watches lack 4 to 12 times LongReplayBytes, so the first probe of each proves long.
+func TestWatchesWithModerateHistoryDoNotWaitForAnOldPass(t *testing.T) {
+	m := newResumeModel(t, 1, 12, 8*time.Minute)
+	m.gateway.Loop.Tuning.Watches.LongReplayBytes = 512 << 10
+	span, bulkCount := m.spans[0], len(m.events)
+	m.spans = []keyspace.Span{getNamespaceSpan(101)}
+	m.revision += domain.Revision(bulkCount)
+	m.writeFor(time.Second)
+	m.knownRevision = m.revision
+	m.openClient().create(Request{Span: span, StartRevision: 1, Hint: newNodeHint(0)})
+	m.RunFor(100 * time.Millisecond)
+	recent := m.openClient()
+	for _, eventCount := range []int{600, 400, 200} {
+		recent.create(Request{Span: span, StartRevision: m.events[bulkCount-eventCount].Current.ModRevision})
+	}
+	m.RunFor(25 * time.Second)
+	recent.requireComplete()
+	require.Less(t, m.readEventCount, bulkCount*2/3)
+}
+
+// The pass of the recent watch waits for an earlier replay of another span on its shard.
+func TestWatchWithLittleHistoryDoesNotWaitForAPostponedPass(t *testing.T) {
+	m := newResumeModel(t, 2, 12, 3*time.Minute)
+	m.gateway.Loop.Tuning.Watches.LongReplayBytes = 512 << 10
+	spans, bulkCount := m.spans, len(m.events)
+	m.revision += domain.Revision(bulkCount)
+	m.knownRevision = m.put(1)
+	for _, span := range spans {
+		m.openClient().create(Request{Span: span, StartRevision: 1, Hint: newNodeHint(0)})
+		m.RunFor(time.Second)
+	}
+	require.True(t, m.hub.topicsBySpan[spans[1]][0].replay.isPostponed)
+	recent := m.openClient()
+	recent.create(Request{Span: spans[1], StartRevision: m.events[bulkCount-20].Current.ModRevision})
+	m.RunFor(5 * time.Second)
+	recent.requireComplete()
+	require.Less(t, m.readEventCount, bulkCount/3)
+}
+
 // The first span is written faster than the shard reads its history.
 func TestReplayThatCannotCatchUpYieldsItsShard(t *testing.T) {
 	m := newResumeModel(t, 2, 2, 5*time.Second)

@@ -17,7 +17,7 @@ import (
 // thus read at most 1 + 1/(maxLagRatio-1) times the history of the longest.
 const maxLagRatio = 8
 
-// A pass reads probeCostRatio times LongReplayBytes before its first probe, and after each that has proved long.
+// A pass reads, or waits for the reads of, probeCostRatio times LongReplayBytes before its first probe, and after each that has proved long.
 const probeCostRatio = 32
 
 // awaitsPass reports whether the watcher waits for the replay of events that precede its position.
@@ -93,12 +93,17 @@ func (t *topic) isProbing() bool {
 
 // probeWaitingWatchers releases the watchers that need little history, which their lag in revisions does not show. The later half of those
 // above longThrough get a replay of their own, and return if that proves long. This binary search has one probe open for each span.
+// A watcher keeps the progress of each probe, so the search starts again once no watcher is left above longThrough.
 func (t *topic) probeWaitingWatchers() {
 	h := t.hub
 	if t.lastCurrentTime > 0 || t.replay.readBytes-t.replay.probedBytes < probeCostRatio*h.loop.Tuning.Watches.LongReplayBytes {
 		return
 	}
 	waiting := t.listWaitingWatchers(t.replay.longThrough)
+	if len(waiting) == 0 && t.replay.longThrough > 0 {
+		t.replay.longThrough = 0
+		waiting = t.listWaitingWatchers(0)
+	}
 	if len(waiting) == 0 || !t.isPass() || slices.ContainsFunc(h.topicsBySpan[t.span], (*topic).isProbing) || h.admission.lacksSourceMemory(t.span) {
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 const (
@@ -350,7 +349,7 @@ func TestUnreadReplaysOfManyPartsReleaseTheirSources(t *testing.T) {
 }
 
 // Each stalled span keeps one topic that needs history and one that needs none. Without the stall, the two merge.
-func TestKnownIssueDistinctStalledSpansDeferTheReplaysOfAnother(t *testing.T) {
+func TestDistinctStalledSpansDeferNoReplayOfAnother(t *testing.T) {
 	checkOtherSpan := func(isShardDown bool) error {
 		m, revisions := newModelWithManyParts(t)
 		const addedShard = modelShardCount + 1
@@ -368,5 +367,55 @@ func TestKnownIssueDistinctStalledSpansDeferTheReplaysOfAnother(t *testing.T) {
 		return m.checkConcurrentReplays(revisions[:5])
 	}
 	require.NoError(t, checkOtherSpan(false))
-	knownissue.ExpectFailure(t, checkOtherSpan(true), "replays have sources")
+	require.NoError(t, checkOtherSpan(true))
+}
+
+// startSeparateReplays resumes watches whose lags are too different for a shared pass, until they reach the limit. Each needs minutes.
+// It returns their clients, and a revision that lacks a few events.
+func (m *model) startSeparateReplays() (clients []*client, recentRevision domain.Revision) {
+	var starts []domain.Revision
+	for distance := domain.Revision(1 << 36); len(starts) < 6; distance /= 2 * maxLagRatio {
+		starts = append(starts, m.put(1))
+		for index := range 20000 {
+			m.put(index % manyPartCount)
+		}
+		if len(starts) < 6 {
+			m.revision += distance
+		}
+	}
+	recentRevision = m.put(1)
+	m.put(2)
+	m.RunFor(settleTime)
+	m.readDelay = 2 * time.Second
+	return m.resumeInDescendingOrder(starts, false), recentRevision
+}
+
+func TestRecentWatchOfManyPartsDoesNotWaitForOldReplaysAtTheLimit(t *testing.T) {
+	m, _ := newModelWithManyParts(t)
+	old, recentRevision := m.startSeparateReplays()
+	m.runWithBoundedSources(2 * time.Second)
+	require.True(t, m.hub.admission.lacksSourceMemory(typeSpan))
+	// The first takes the span's additional replay, and has to give it to the second.
+	middle := m.resumeInDescendingOrder([]domain.Revision{recentRevision - 1500}, false)
+	m.runWithBoundedSources(time.Second)
+	recent := m.resumeInDescendingOrder([]domain.Revision{recentRevision}, false)
+	m.runWithBoundedSources(9 * time.Second)
+	requireAllEvents(recent)
+	m.runWithBoundedSources(3 * time.Second)
+	require.NotZero(t, middle[0].watches[0].eventCount)
+	require.Less(t, old[0].watches[0].eventCount, 15000)
+	require.NotZero(t, old[len(old)-1].watches[0].eventCount)
+}
+
+func TestRecentWatchLeavesTheOldReplayThatItSharedDuringAnOutage(t *testing.T) {
+	m, _ := newModelWithManyParts(t)
+	m.shards[1].isDown = true
+	old, recentRevision := m.startSeparateReplays()
+	recent := m.resumeInDescendingOrder([]domain.Revision{recentRevision}, false)
+	m.runWithBoundedSources(3 * stalledTopicTimeout)
+	require.Len(t, listAttachedTopics(m.hub.topicsBySpan[typeSpan]), 1)
+	m.shards[1].isDown = false
+	m.runWithBoundedSources(15 * time.Second)
+	requireAllEvents(recent)
+	require.Less(t, old[0].watches[0].eventCount, 15000)
 }
