@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -59,7 +60,7 @@ func (c *selectorClient) requestPage(s *syntheticStore, first, request ListReque
 			s.node.Loop.Defer(restart)
 			return
 		}
-		for _, keyValue := range selectMatches(request.Hint, chunk.KeyValues) {
+		for _, keyValue := range selectMatches(cmp.Or(request.Hint, newIntervalHint(1)), chunk.KeyValues) {
 			c.matches = append(c.matches, keyValue.Key)
 		}
 		s.node.Loop.Defer(l.Close)

@@ -31,6 +31,7 @@ var errTooManyScans = fmt.Errorf("%w: a list with a selector and no index waited
 //     list's snapshot, and a list that has not started has none. Without a backlog any number may start, so slow clients delay nobody.
 //   - A filtered response that examines many blocks also waits for one of a few turns, even on a later page. With equal shares,
 //     all such responses would reach their timeout together.
+//   - A list that needs no slow shard waits neither for the turns of the lists that await one, nor for a backlog of such shards alone.
 //
 // journal/storm-pacing.md and journal/selector-storm.md have the measurements.
 type startQueue struct {
@@ -44,14 +45,19 @@ type startQueue struct {
 	timer *eventloop.Timer
 	// batchSize grows while no backlog appears.
 	batchSize int
-	// backlogEndTime is backlogTimeout after the last backlog.
-	backlogEndTime time.Duration
+	// backlogEndTime is backlogTimeout after the last backlog, and commonBacklogEndTime after the last that was not only of slow shards.
+	backlogEndTime, commonBacklogEndTime time.Duration
+	// slowShards has the shards with a scan beyond slowScanTimeout at a recent call of startLists, until backlogTimeout after that.
+	slowShards map[*shardLoad]time.Duration
 }
 
 type startFlow struct {
 	client    ClientID
 	namespace string
 	isPinned  bool
+	// firstShard and shardCount keep a list from waiting behind those of other shards, which may be slow.
+	firstShard *shardLoad
+	shardCount int
 	// sizeClass is the logarithm of the keys that a filtered response examines, and zero without a hint.
 	sizeClass int
 }
@@ -59,6 +65,8 @@ type startFlow struct {
 type waitingList struct {
 	*List
 	resolve func()
+	// shards are the owners of the list's span when it began to wait.
+	shards []*shardLoad
 }
 
 // awaitTurn reports whether l, which will read about keyCount keys, has had to wait. It first calls release. After
@@ -73,7 +81,11 @@ func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, keyCount int64, ma
 	if !q.timer.IsPending() {
 		q.timer, q.batchSize = loop.RunAfter(startInterval, q.startLists), 1
 	}
-	flow := startFlow{client: l.request.Client, namespace: l.getNamespace(), isPinned: l.request.Revision > 0}
+	shards := q.listShards(l)
+	flow := startFlow{client: l.request.Client, namespace: l.getNamespace(), isPinned: l.request.Revision > 0, shardCount: len(shards)}
+	if len(shards) > 0 {
+		flow.firstShard = shards[0]
+	}
 	if l.isFiltered() {
 		flow.sizeClass = bits.Len64(uint64(keyCount))
 	}
@@ -86,7 +98,7 @@ func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, keyCount int64, ma
 		q.waiting.Remove(item)
 	}()
 	task.Wait(func(resolve func()) {
-		item, timeout = q.waiting.Push(flow, keyCount, waitingList{l, resolve}), loop.RunAfter(maxDelay, resolve)
+		item, timeout = q.waiting.Push(flow, keyCount, waitingList{l, resolve, shards}), loop.RunAfter(maxDelay, resolve)
 	})
 	if !l.isFiltered() || q.hasFreeTurn() {
 		q.startList(l)
@@ -128,14 +140,48 @@ func (l *List) isBlocked() bool {
 	return l.isWindowFull() || l.account.awaitsUnresponsiveShard(l.gateway.loop.GetTime()) || slices.ContainsFunc(l.account.permits, lacksMemory)
 }
 
-func (q *startQueue) hasFreeTurn() bool {
+func (q *startQueue) hasFreeTurn() bool { return q.hasFreeTurnAmong(func(*List) bool { return true }) }
+
+func (q *startQueue) hasFreeTurnAmong(isCounted func(*List) bool) bool {
 	freeCount := max(q.admission.options.ScanConcurrency/2, 1)
 	for _, l := range q.started {
-		if l.isFiltered() && !l.isBlocked() {
+		if l.isFiltered() && !l.isBlocked() && isCounted(l) {
 			freeCount--
 		}
 	}
 	return freeCount > 0
+}
+
+func (q *startQueue) listShards(l *List) (shards []*shardLoad) {
+	for _, route := range l.gateway.getState().Routing.Partition(l.request.Span) {
+		if shard := q.admission.getShardLoad(route.Shard); !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (q *startQueue) updateSlowShards(now time.Duration) {
+	if q.slowShards == nil {
+		q.slowShards = map[*shardLoad]time.Duration{}
+	}
+	for _, shard := range q.admission.shards {
+		if shard.slowCount > 0 {
+			q.slowShards[shard] = now + backlogTimeout
+		} else if now >= q.slowShards[shard] {
+			delete(q.slowShards, shard)
+		}
+	}
+}
+
+func (q *startQueue) isSlowShard(shard *shardLoad) bool { return q.slowShards[shard] > 0 }
+
+func (q *startQueue) hasSlowShard(shards []*shardLoad) bool {
+	return len(q.slowShards) > 0 && slices.ContainsFunc(shards, q.isSlowShard)
+}
+
+func (q *startQueue) awaitsNoSlowShard(l *List) bool {
+	return !slices.ContainsFunc(l.account.permits, func(p *permit) bool { return q.isSlowShard(p.shard) })
 }
 
 func (q *startQueue) startList(l *List) {
@@ -154,9 +200,13 @@ func (q *startQueue) releaseTurn(l *List) {
 
 func (q *startQueue) startLists() {
 	a, now := q.admission, q.admission.loop.GetTime()
-	if a.hasBacklog() {
-		q.batchSize, q.backlogEndTime = 1, now+backlogTimeout
+	if q.updateSlowShards(now); a.hasBacklog() {
+		if q.batchSize, q.backlogEndTime = 1, now+backlogTimeout; a.hasBacklogExcept(q.isSlowShard) {
+			q.commonBacklogEndTime = q.backlogEndTime
+		}
 	}
+	// One list without a slow shard may exceed newCount.
+	canBypassBacklog := len(q.slowShards) > 0 && now >= q.commonBacklogEndTime
 	ordinaryCount, priorityCount := q.countActiveLists()
 	newCount, newPriorityCount := min(maxActiveCount-ordinaryCount, 1), min(maxActivePriorityCount-priorityCount, 1)
 	if now >= q.backlogEndTime {
@@ -166,9 +216,11 @@ func (q *startQueue) startLists() {
 		return newPriorityCount > 0 && now-l.requestTime >= rankingDelay && l.hasPriority && q.cursors.hasPriority(l.spanCount)
 	}
 	for {
-		hasFreeTurn := q.hasFreeTurn()
+		hasFreeTurn, hasFreeFastTurn := q.hasFreeTurn(), len(q.slowShards) > 0 && q.hasFreeTurnAmong(q.awaitsNoSlowShard)
 		item := q.waiting.FindFirst(func(w waitingList) bool {
-			return (newCount > 0 || w.request.Revision > 0 || isPreferred(w.List)) && (hasFreeTurn || !w.isFiltered())
+			isFast := (canBypassBacklog || hasFreeFastTurn) && !q.hasSlowShard(w.shards)
+			return (newCount > 0 || w.request.Revision > 0 || isPreferred(w.List) || isFast && canBypassBacklog) &&
+				(hasFreeTurn || !w.isFiltered() || isFast && hasFreeFastTurn)
 		})
 		if item == nil {
 			break
@@ -177,7 +229,7 @@ func (q *startQueue) startLists() {
 		if isPreferred(next.List) {
 			newPriorityCount--
 		} else if next.request.Revision <= 0 {
-			newCount--
+			newCount, canBypassBacklog = newCount-1, false
 		}
 		q.startList(next.List)
 		next.resolve()
@@ -189,7 +241,13 @@ func (q *startQueue) startLists() {
 
 // hasBacklog reports whether a page waits for its turn, as opposed to its client's memory or a failed shard.
 func (a *admission) hasBacklog() bool {
-	awaitsTurn := func(p *permit) bool { return p.hasMemory() && !p.shard.isUnresponsive(a.loop.GetTime()) }
+	return a.hasBacklogExcept(func(*shardLoad) bool { return false })
+}
+
+func (a *admission) hasBacklogExcept(isIgnored func(*shardLoad) bool) bool {
+	awaitsTurn := func(p *permit) bool {
+		return p.hasMemory() && !p.shard.isUnresponsive(a.loop.GetTime()) && !isIgnored(p.shard)
+	}
 	return a.client.HasBulkBacklog() || a.queues[slotFullSize].FindFirst(awaitsTurn) != nil || a.queues[slotLong].FindFirst(awaitsTurn) != nil
 }
 

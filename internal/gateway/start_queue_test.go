@@ -70,3 +70,35 @@ func TestUnreadStreamsDelayNoLongListDuringABacklog(t *testing.T) {
 	s.hasBulkBacklog = true
 	require.Less(t, s.measureList(s.getLongListRequest(2, 1000)), time.Second)
 }
+
+// The slow shard answers within unresponsiveTimeout, so its lists are not blocked.
+func TestSelectorListsOfASlowShardDelayNoneOfAnotherShard(t *testing.T) {
+	for _, slowSpan := range []keyspace.Span{getNamespaceSpan(1), podsSpan} {
+		s, hint := newSyntheticStore(t, Options{}, newIncompressibleValue()), newIntervalHint(1000)
+		s.slowShard, s.slowShardDelay = 2, unresponsiveTimeout/2
+		for range 100 {
+			s.startList(ListRequest{Span: slowSpan, Hint: hint}, 0)
+		}
+		s.RunFor(2 * time.Second)
+		var calls []*listCall
+		for range 8 {
+			calls = append(calls, s.startList(ListRequest{Span: getNamespaceSpan(2), Hint: hint}, 0))
+		}
+		s.RunFor(s.slowShardDelay)
+		require.Equal(t, len(calls), countFinishedLists(calls), "span %v", slowSpan)
+		require.Len(t, s.gateway.starts.started, 4, "the lists of the slow shard")
+	}
+}
+
+func TestLongListsOfASlowShardDelayNoneOfAnotherShard(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	// No list has priority.
+	s.gateway.cursors.longestCount, s.gateway.cursors.longestTime = 1<<30, time.Hour
+	s.slowShard, s.slowShardDelay = 1, unresponsiveTimeout/2
+	s.startSelectorClients(100, ListRequest{Span: getNamespaceSpan(0), Limit: 70})
+	s.RunFor(5 * time.Second)
+	for range 3 {
+		require.Less(t, s.measureList(ListRequest{Span: getNamespaceSpan(2), Limit: 70}), backlogTimeout)
+	}
+	require.NotZero(t, s.gateway.starts.waiting.GetLength(), "the lists of the slow shard")
+}

@@ -53,6 +53,9 @@ type syntheticStore struct {
 	countError int64
 	// scanDelay is added to the duration of every scan.
 	scanDelay time.Duration
+	// slowShard answers each scan slowShardDelay later.
+	slowShard      domain.ShardID
+	slowShardDelay time.Duration
 	// All shards together finish at most one scan with a hint in each blockScanInterval, and are busy until idleTime.
 	blockScanInterval, idleTime time.Duration
 	// fetchDelay is added to the duration of every sequencer read.
@@ -136,6 +139,9 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	}
 	if route.Shard == s.deletingShard {
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}}, route.Span
+	}
+	if route.Shard == s.slowShard {
+		task.Sleep(s.slowShardDelay)
 	}
 	if request.Hint != nil {
 		return s.scanMatches(task, request, route.Span), route.Span
