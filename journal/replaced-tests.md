@@ -305,3 +305,12 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 | `TestKnownIssueOverloadLeavesCallsInTheSocket` | Its second case is now `TestOneTurnReadsAllCallsOfASocket`. Its first forced `IsSaturated`, which point calls no longer cause; `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` blocks the real loop instead. |
 | `TestOverloadOfAllReplicasRepeatsFewReads` | It follows the product: a read may end with `ErrOverloaded`. Its load and its limits of messages, keys, answers and recovery are unchanged. |
 | `TestClosedLoopClientsDoNotStarveTheBacklog` | Stricter: it allows no status but success. |
+
+## Reported stalls
+
+These follow [the change of mechanism](reported-stalls.md). No other model has checked them yet.
+
+| Test | Change |
+|---|---|
+| `TestFewOperationsWaitForALeaderThatCannotCommitInFormat6` | The same test, in format version 6. Its scripted leader reports nothing, and only that version infers a stall. |
+| `checkWaiterLimit`, of three former expected failures in shardclient | Its scripted leader reports its delay. As many new writes may wait as earlier ones have ended, so the total is still eight. The former check allowed none, which the case with one commit could not meet. |

@@ -7,6 +7,7 @@
 //	snapshot    the transfer of a database
 //	integrity   the scrub, the comparison of replicas, and the rebuild of a damaged one
 //	catchup     the limits on the catch-up of a follower
+//	latency     the delays that a replica reports, and the transfers of leadership by them
 //	membership  the order of configuration changes
 //	rollback    the restrictions on a replica whose disk may have lost writes
 //	rafthost    the life cycle of the disk and its replicas; it alone imports this package

@@ -6,4 +6,5 @@
 - **Fix:** the outage also includes the time in which other shards commit the gateway's writes while this leader answers none. The script then had no failed request.
 - **Rejected:** counting any time without an answered write. An outage of the sequencer would then cause refusals that help no request.
 - **Cost:** as in F33, for this fault too. A gateway whose writes to other shards are rare starts its refusals later, and one without any never does.
-- **Test:** `TestFewOperationsWaitForALeaderThatCannotCommit` (shardclient). Script: `promise-record/stalled-shard-exhausts-api-server.py`.
+- **Since format version 7,** the leader [reports the stall](../reported-stalls.md) instead.
+- **Test:** `TestFewOperationsWaitForALeaderThatCannotCommitInFormat6` (shardclient). Script: `promise-record/stalled-shard-exhausts-api-server.py`.

@@ -6,4 +6,4 @@
 - **Fix:** a leader whose write is 4.5 s old transfers by itself, if followers that reported no stall in that time are a quorum without it. The script's gap is 4.7 s. This also fixes N515 to N517.
 - **Not chosen:** a comparison per group in the controller. It would not cover N516 or N517, and would also take the leadership of the shard that cannot elect another leader.
 - **Cost:** the controller counts such a transfer as a failure of the node, and only the balancer returns the leadership. The comparison is unchanged, so status names no slow disk here, and a leader whose writes end within 4.5 s stays.
-- **Tests:** `TestStalledLeaderIsReplacedBesideAStalledShard` (controller), `TestLeaderWithAStalledDiskTransfersOnlyToAHealthyQuorum` (raftgroup). `TestKnownIssueStalledShardHidesASlowDisk` shows the remainder. Script: `promise-record/stalled-shard-hides-stalled-leader.py`.
+- **Tests:** `TestStalledLeaderIsReplacedBesideAStalledShard` (controller), `TestLeaderWithAStalledDiskTransfersOnlyToAHealthyQuorum` (raftgroup). [N563](N563-slow-shard-hides-slow-leader.md) has the remainder. Script: `promise-record/stalled-shard-hides-stalled-leader.py`.
