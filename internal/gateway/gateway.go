@@ -26,6 +26,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // The errors of a Gateway. They may be wrapped, so test for them with errors.Is.
@@ -88,7 +89,7 @@ type Gateway struct {
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
 	// The fetchers make the sequencer reads that a closed list cancels. openAwaitCount is the number of the others.
-	fetcher, promptFetcher *watch.RevisionFetcher
+	fetcher, promptFetcher *sequencer.RevisionFetcher
 	openAwaitCount         int
 	watches                *watch.Hub
 	freeCalls              flowcontrol.FreeList[pointCall]
@@ -112,12 +113,12 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options.Watch.GetListRate, options.Watch.Bounds = cursors.getListRate, dependencies.Bounds
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
-		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions.FetchRevision),
+		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: sequencer.NewRevisionFetcher(dependencies.Revisions.FetchRevision),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	g.starts.admission, g.starts.cursors, g.promptFetcher = g.admission, cursors, g.fetcher
 	if dependencies.FetchRevisionPromptly != nil {
-		g.promptFetcher = watch.NewRevisionFetcher(dependencies.FetchRevisionPromptly)
+		g.promptFetcher = sequencer.NewRevisionFetcher(dependencies.FetchRevisionPromptly)
 	}
 	dependencies.View.AddListener(func(*cluster.State) {
 		g.drainStartupQueue()

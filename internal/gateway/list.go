@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
-	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // streamWindow is the number of unacknowledged chunks at which a stream stops prefetching.
@@ -93,7 +93,7 @@ type List struct {
 	resumeTask func()
 	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush. So does the request for a speculative list.
 	headerRevision domain.Revision
-	headerFetch    watch.RevisionFetch
+	headerFetch    sequencer.RevisionFetch
 	resumeFlush    func()
 	// start.skipCount is zero once request.Span.Start is the start of the list.
 	start pageStart

@@ -7,7 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 const (
@@ -132,7 +132,7 @@ func (g *Gateway) awaitRevision(task *eventloop.Task, span keyspace.Span) (revis
 
 // awaitCancellableRevision reads no bound, and leaves nothing behind if task is canceled.
 func (g *Gateway) awaitCancellableRevision(task *eventloop.Task) (freshRevision, error) {
-	var fetch watch.RevisionFetch
+	var fetch sequencer.RevisionFetch
 	var timer *eventloop.Timer
 	defer func() {
 		fetch.Cancel()

@@ -47,6 +47,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // maintenanceInterval is the period of feed timeouts and buffer trimming.
@@ -186,7 +187,7 @@ type Hub struct {
 	windowBytes int64
 	// streams holds the open streams.
 	streams        list.List
-	fetcher        *RevisionFetcher
+	fetcher        *sequencer.RevisionFetcher
 	watchMemory    *watchMemory
 	timeline       revisionTimeline
 	attributes     attributeReader
@@ -212,7 +213,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
-	h.fetcher, h.bounds = NewRevisionFetcher(revisions.FetchRevision), newBoundQueue(h)
+	h.fetcher, h.bounds = sequencer.NewRevisionFetcher(revisions.FetchRevision), newBoundQueue(h)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {

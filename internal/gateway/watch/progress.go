@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // progressRoundTimeout is how long a stalled watch delays the progress of others on its stream.
@@ -24,7 +25,7 @@ type progressRound struct {
 	// whole stream while it still holds the canceled watch (etcd issue 21969).
 	isPerWatch bool
 	// target is the result of fetch, the round's sequencer read.
-	fetch  RevisionFetch
+	fetch  sequencer.RevisionFetch
 	target domain.Revision
 	// waitingCount is the number of watchers with isInProgressRound.
 	waitingCount int

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // NoWatchID is the watch ID of a refused create, and of progress for a whole stream.
@@ -67,7 +68,7 @@ type Stream struct {
 	// commands holds the client's requests from the oldest unfinished one. Clients match create
 	// responses by order, so a create that awaits the sequencer delays the requests after it.
 	commands    []command
-	createFetch RevisionFetch
+	createFetch sequencer.RevisionFetch
 	// freshRevision is from a sequencer read that started after the first freshCount of createCount creates had arrived.
 	freshRevision           domain.Revision
 	freshCount, createCount uint64
@@ -112,7 +113,7 @@ func (s *Stream) Create(request Request) {
 			start(s.freshRevision)
 		default:
 			s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
-				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, RevisionFetch{}
+				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, sequencer.RevisionFetch{}
 				start(revision)
 			})
 		}

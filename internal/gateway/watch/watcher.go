@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 // watcherState names what a watcher waits for.
@@ -60,7 +61,7 @@ type watcher struct {
 	reportedCompactRevision domain.Revision
 	// isFetchingCompaction is true until compactionFetch has confirmed compactRevision. No event is sent before.
 	isFetchingCompaction bool
-	compactionFetch      RevisionFetch
+	compactionFetch      sequencer.RevisionFetch
 
 	// blockedItem is queued in stateBlocked. hasTurn is true from the end of that wait until the next
 	// response, which may first have to wait for history.

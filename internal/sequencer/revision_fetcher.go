@@ -1,4 +1,4 @@
-package watch
+package sequencer
 
 import (
 	"container/list"
@@ -28,7 +28,7 @@ type RevisionFetch struct {
 	element   *list.Element
 }
 
-// FetchRevision is like RevisionSource.FetchRevision.
+// FetchRevision passes done the result of a read that starts after this call.
 func (f *RevisionFetcher) FetchRevision(done func(domain.Revision)) RevisionFetch {
 	if f.waiting == nil {
 		f.waiting = list.New()
