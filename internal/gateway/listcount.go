@@ -147,9 +147,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		// A message starts with its length. With that known, the client receives each segment while the later ones arrive.
 		r.mode, r.responseBytes = deliverChunks, counted.pageBytes
 	}
-	if r.parts[0].count == 0 {
-		r.cancelSegments()
-	}
+	r.trimSegments()
 	r.parts = slices.DeleteFunc(r.parts, func(p part) bool { return p.count == 0 })
 	if isProbe && r.targetCount > r.gateway.loop.Tuning.Lists.SmallKeyCount {
 		// Thousands of queued lists must not each hold a page.

@@ -240,7 +240,7 @@ func (f *filterReader) startReadAhead() {
 }
 
 func (f *filterReader) tryStartRange(started *filterRange) bool {
-	if started.permit = f.tryStartReadAhead(started.shard); started.permit == nil {
+	if started.permit = f.tryStartReadAhead(classReadAhead, started.shard); started.permit == nil {
 		return false
 	}
 	request := f.newRequest(started)

@@ -43,7 +43,7 @@ type listReader struct {
 	// count is the number of keys in the span, and targetCount the number to return.
 	count, targetCount int64
 
-	// segments cover the next unread keys of parts[0], in order and without a gap.
+	// segments cover the next unread keys of parts, in order and without a gap.
 	segments []*segment
 
 	// keyValues are read but not yet sent.
@@ -70,7 +70,7 @@ func (r *listReader) read(task *eventloop.Task) error {
 }
 
 func (r *listReader) readKeys(task *eventloop.Task) error {
-	defer r.cancelSegments()
+	defer r.cancelSegments(0)
 	r.account.setMemoryKind(r.selectMemoryKind(classNew))
 	if r.request.Hint != nil {
 		return r.readMatches(task)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// maxSegmentCount bounds the segments of a list that are being read or wait to be consumed.
+	// The segments of a list that are being read or wait to be consumed reserve at most maxSegmentCount full-size pages.
 	maxSegmentCount = 8
 	// A limit is divided into segmentsPerLimit segments, within the bounds of tuning.Lists.
 	segmentsPerLimit = 4
@@ -18,14 +19,18 @@ const (
 	itemOverhead = 32
 )
 
-// segment is a read of consecutive keys of the first part, concurrent with the list's other
-// segments. It is addressed by the number of keys before it, which is constant at one revision.
+// segment is a read of consecutive keys of one part, concurrent with the list's other segments. It is addressed
+// by the number of keys before it in that part, which is constant at one revision. The segment of a small part
+// is of classSmall, so that a page reads many of those at once.
 //
 // A segment never queues: it starts only if the gateway has a spare slot and spare memory. Under
 // overload a list therefore has no segments and reads one page at a time.
 type segment struct {
 	request wire.ScanRequest
-	task    *eventloop.Task
+	// keyCount is request.Limit, or the number of keys that the part has for the segment if that is lower.
+	keyCount int64
+	class    scanClass
+	task     *eventloop.Task
 	// permit is nil once the shard has answered.
 	permit *permit
 	// result and err are valid if isDone. result.size is charged to account.readAheadBytes.
@@ -52,25 +57,56 @@ func (r *listReader) getSegmentKeys() int64 {
 	return min(max((r.getLimit()-1)/segmentsPerLimit+1, thresholds.MinSegmentKeyCount), maxKeys)
 }
 
-// startSegments extends the segments toward the first keyCount unread keys of the first part.
+// startSegments extends the segments toward the next keyCount unread keys. Before the parts are counted, it assumes that the first has them all.
 func (r *listReader) startSegments(keyCount int64) {
-	a, segmentKeys, skipCount := r.gateway.admission, r.getSegmentKeys(), int64(0)
+	a, segmentKeys := r.gateway.admission, r.getSegmentKeys()
+	var coveredCount, reservedBytes int64
 	for _, s := range r.segments {
-		skipCount += s.request.Limit
+		coveredCount, reservedBytes = coveredCount+s.keyCount, reservedBytes+a.getReservation(s.class)
 	}
-	if r.request.IsSequential || (skipCount == 0 && keyCount <= segmentKeys) {
+	isCounted := r.targetCount > 0
+	if r.request.IsSequential || (coveredCount == 0 && keyCount <= segmentKeys && (!isCounted || keyCount <= r.parts[0].count)) {
 		return
 	}
-	for skipCount < keyCount && len(r.segments) < maxSegmentCount {
-		if r.mode == deliverWhole && len(r.segments) > 0 && r.readBytes+int64(len(r.segments)+1)*a.getReservation(classRunning) > a.getMaxBufferedBytes() {
+	for partIndex, skipCount := 0, coveredCount; coveredCount < keyCount; {
+		limit, class := min(segmentKeys, keyCount-coveredCount), classReadAhead
+		if isCounted {
+			for ; skipCount >= r.parts[partIndex].count; partIndex++ {
+				skipCount -= r.parts[partIndex].count
+			}
+			if limit = min(limit, r.parts[partIndex].count-skipCount); skipCount == 0 && r.isSmallRead(limit) {
+				class = classSmall
+			}
+		}
+		reservedBytes += a.getReservation(class)
+		if reservedBytes > maxSegmentCount*a.getReservation(classReadAhead) ||
+			(r.mode == deliverWhole && len(r.segments) > 0 && r.readBytes+reservedBytes > a.getMaxBufferedBytes()) {
 			return
 		}
-		s := r.tryStartSegment(skipCount, min(segmentKeys, keyCount-skipCount))
+		s := r.tryStartSegment(class, wire.ScanRequest{Span: r.parts[partIndex].span, SkipCount: skipCount, Limit: limit})
 		if s == nil {
 			return
 		}
 		r.segments = append(r.segments, s)
-		skipCount += s.request.Limit
+		coveredCount, skipCount = coveredCount+limit, skipCount+limit
+	}
+}
+
+// isSmallRead reports whether keyCount keys of the mean size fit a scan of classSmall, with a margin.
+func (r *listReader) isSmallRead(keyCount int64) bool {
+	return r.readCount > 0 && keyCount <= r.gateway.loop.Tuning.Lists.SmallKeyCount && keyCount*(r.readBytes/r.readCount) <= r.account.getPageBytes(classSmall)/2
+}
+
+// trimSegments fits the segments that started before the count to the first part.
+func (r *listReader) trimSegments() {
+	remainingCount := r.parts[0].count
+	for index, s := range r.segments {
+		if remainingCount == 0 {
+			r.cancelSegments(index)
+			return
+		}
+		s.keyCount = min(s.keyCount, remainingCount)
+		remainingCount -= s.keyCount
 	}
 }
 
@@ -80,30 +116,32 @@ func (r *listReader) refillSegments() {
 		return
 	}
 	if !r.isTooLargeToBuffer() {
-		r.startSegments(min(r.parts[0].count, r.targetCount-r.readCount))
+		r.startSegments(r.targetCount - r.readCount)
 	}
 }
 
-// tryStartReadAhead returns a started permit, or nil if the gateway has no spare capacity.
-func (r *listReader) tryStartReadAhead(shard domain.ShardID) *permit {
+// tryStartReadAhead returns a started permit of class, or nil if the gateway has no spare capacity.
+func (r *listReader) tryStartReadAhead(class scanClass, shard domain.ShardID) *permit {
+	a := r.gateway.admission
 	r.account.setMemoryKind(r.selectMemoryKind(classReadAhead))
-	if !r.account.canStartAtOnce(classReadAhead, shard) || r.gateway.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
+	if !r.account.canStartAtOnce(class, shard) || a.isUnresponsive(shard) || r.checkCompaction() != nil ||
+		(class == classSmall && a.queues[slotSmall].FindFirst((*permit).canStart) != nil) {
 		return nil
 	}
-	started := r.account.newPermit(classReadAhead, shard, true)
+	started := r.account.newPermit(class, shard, true)
 	started.start()
 	return started
 }
 
 // tryStartSegment returns nil if the gateway has no spare capacity.
-func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
-	g, span := r.gateway, r.parts[0].span
-	started := r.tryStartReadAhead(g.getState().Routing.FindRoute(span.Start).Shard)
+func (r *listReader) tryStartSegment(class scanClass, request wire.ScanRequest) *segment {
+	g := r.gateway
+	started := r.tryStartReadAhead(class, g.getState().Routing.FindRoute(request.Span.Start).Shard)
 	if started == nil {
 		return nil
 	}
-	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}, permit: started}
-	s.request.WithCount = r.targetCount == 0 && skipCount == 0 && r.getPageLimit() > 0
+	s := &segment{request: request, keyCount: request.Limit, class: class, permit: started}
+	s.request.WithCount = r.targetCount == 0 && request.SkipCount == 0 && r.getPageLimit() > 0
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
 		s.result, s.err = r.callShard(task, s.permit, s.request)
 		r.account.addReadAhead(s.result.size)
@@ -154,32 +192,32 @@ func (r *listReader) consumeSegment(task *eventloop.Task) error {
 	r.segments[0], r.segments = nil, r.segments[1:]
 	r.account.addBuffered(s.result.size)
 	r.account.addReadAhead(-s.result.size)
-	partCount, missingCount := len(r.parts), s.request.Limit-int64(len(s.result.keyValues))
+	missingCount := s.keyCount - int64(len(s.result.keyValues))
 	if len(s.result.keyValues) == 0 {
 		// The reply was dropped, or the part has been split. readPage then continues on the next owner.
-		r.cancelSegments()
+		r.cancelSegments(0)
 		return r.readPage(task)
 	}
-	if r.addPage(s.result); len(r.parts) != partCount {
-		r.cancelSegments()
+	if r.addPage(s.result); missingCount < 0 {
+		r.cancelSegments(0) // The scan and the count disagree.
 	} else if missingCount > 0 && len(r.segments) > 0 {
 		// The byte limit truncated the segment, which leaves a gap before the next one.
-		if gap := r.tryStartSegment(0, missingCount); gap != nil {
+		if gap := r.tryStartSegment(classReadAhead, wire.ScanRequest{Span: r.parts[0].span, Limit: missingCount}); gap != nil {
 			r.segments = append([]*segment{gap}, r.segments...)
 		} else {
-			r.cancelSegments()
+			r.cancelSegments(0)
 		}
 	}
 	return nil
 }
 
-func (r *listReader) cancelSegments() {
-	for _, s := range r.segments {
+func (r *listReader) cancelSegments(firstIndex int) {
+	for _, s := range r.segments[firstIndex:] {
 		s.task.Cancel()
 		s.releasePermit()
 		r.account.addReadAhead(-s.result.size)
 	}
-	r.segments = nil
+	r.segments = slices.Delete(r.segments, firstIndex, len(r.segments))
 }
 
 func (r *listReader) decompressInBackground(task *eventloop.Task, page []domain.KeyValue) {

@@ -93,3 +93,55 @@ func TestPageAboveTheResponseLimitIsNotAnnounced(t *testing.T) {
 	require.NoError(t, call.err, "the gateway measures the page itself, as without a read-ahead")
 	require.Equal(t, 1, call.chunkCount)
 }
+
+// splitPods gives each of the first partCount runs of partKeyCount keys a route of its own.
+func (s *syntheticStore) splitPods(partCount, partKeyCount int) {
+	s.updateState(func(state *cluster.State) {
+		for index := range partCount {
+			state.Routing = state.Routing.Assign(keyspace.Span{Start: s.keyValues[index*partKeyCount].Key, End: podsSpan.End}, domain.ShardID(1+index%8))
+		}
+	})
+}
+
+func TestPageReadsItsPartsConcurrently(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	for _, test := range []struct{ partKeyCount, maxRoundTripCount int }{{1, 20}, {10, 12}, {70, 11}} {
+		for _, revision := range []domain.Revision{0, syntheticRevision} {
+			s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+			s.scanDelay = roundTrip
+			s.splitPods(min(400, 7000/test.partKeyCount), test.partKeyCount)
+			duration := s.measureList(ListRequest{Span: podsSpan, Revision: revision, Limit: 500})
+			require.LessOrEqual(t, int(duration/roundTrip), test.maxRoundTripCount, "%d keys in each part, revision %d", test.partKeyCount, revision)
+			s.requireIdle()
+		}
+	}
+}
+
+func TestPartsThatAreSplitDuringAPageKeepTheirOrder(t *testing.T) {
+	for splitTime := time.Millisecond; splitTime < 12*time.Millisecond; splitTime += time.Millisecond / 2 {
+		s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+		s.splitPods(200, 10)
+		call := s.startList(ListRequest{Span: podsSpan, Limit: 1500}, 0)
+		s.RunFor(splitTime)
+		s.splitPods(200, 7)
+		s.RunFor(time.Second)
+		require.NoError(t, call.err)
+		require.Equal(t, 1500, call.keyCount)
+		s.requireIdle()
+	}
+}
+
+func TestConcurrentPartsStayWithinTheListMemory(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 4 << 20}, newIncompressibleValue())
+	s.splitPods(400, 2)
+	var calls []*listCall
+	for client := range ClientID(20) {
+		calls = append(calls, s.startList(ListRequest{Client: client, Span: podsSpan, Limit: 500}, time.Millisecond))
+	}
+	s.RunFor(time.Minute)
+	for _, call := range calls {
+		require.NoError(t, call.err)
+		require.Equal(t, 500, call.keyCount)
+	}
+	s.requireIdle()
+}
