@@ -140,6 +140,12 @@ func (t *logTruncator) updateRetainedLog() {
 // snapshot. An urgent write has a further eighth of that space.
 func (g *Group) ShouldDelayWrites(isUrgent bool) bool { return g.truncator.shouldDelayWrites(isUrgent) }
 
+// ShouldDelayBackgroundWork is ShouldDelayWrites for entries that no client awaits. It leaves half of that space to the others.
+func (g *Group) ShouldDelayBackgroundWork() bool {
+	t := &g.truncator
+	return t.pacingBytes > 0 && t.retained.ExceedsSize(t.pacingBytes/2)
+}
+
 // shouldDelayWrites also updates admissionTime.
 func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 	maxBytes := t.pacingBytes

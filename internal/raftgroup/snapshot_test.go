@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/rafthost"
@@ -169,8 +168,7 @@ func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
 	require.False(t, leader.getGroup().GetRetainedLog().HasCopy())
 }
 
-// The entries of moves, imports and range deletes bypass ShouldDelayWrites.
-func TestKnownIssueUndelayedEntriesCostAFurtherSnapshot(t *testing.T) {
+func TestBackgroundWorkCostsNoFurtherSnapshot(t *testing.T) {
 	c, leader, _, _ := startRepeatedSnapshot(t)
 	transfers := map[uint64]bool{}
 	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
@@ -180,12 +178,10 @@ func TestKnownIssueUndelayedEntriesCostAFurtherSnapshot(t *testing.T) {
 		return true
 	}
 	for range 30 * time.Second / raftgroup.TickInterval {
-		c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
+		if !leader.getGroup().ShouldDelayBackgroundWork() {
+			c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
+		}
 		c.RunFor(raftgroup.TickInterval)
 	}
-	var violation error
-	if len(transfers) > 2 {
-		violation = fmt.Errorf("the follower has started %d snapshots, expected at most 2", len(transfers))
-	}
-	knownissue.ExpectFailure(t, violation, "expected at most 2")
+	require.LessOrEqual(t, len(transfers), 2)
 }

@@ -77,6 +77,7 @@ func (l *leader) runDeleter(task *eventloop.Task) {
 // deleteSpan returns once the fenced span has no live key.
 func (l *leader) deleteSpan(task *eventloop.Task, span keyspace.Span) {
 	for {
+		task.WaitUntil(tickInterval, func() bool { return !l.group.ShouldDelayWrites(false) })
 		startTime := l.loop.GetTime()
 		page := eventloop.Await(task, func(resolve func(*wire.ScanReply)) {
 			l.scanFencedKeys(wire.ScanRequest{Span: span, Limit: flowcontrol.DeleteBatchKeyCount}, resolve)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -62,8 +63,8 @@ type testNode struct {
 	*world.Node
 	service *Service
 	disk    *vfs.MemFS
-	// freeBytes, unless zero, is the free space of a disk of testDiskBytes.
-	freeBytes atomic.Uint64
+	// freeBytes, unless zero, is the free space of a disk of totalBytes, or else of testDiskBytes.
+	freeBytes, totalBytes atomic.Uint64
 }
 
 const testDiskBytes = 100 << 30
@@ -76,7 +77,8 @@ type limitedDisk struct {
 
 func (d limitedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if freeBytes := d.node.freeBytes.Load(); freeBytes != 0 {
-		return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: freeBytes, UsedBytes: testDiskBytes - freeBytes}, nil
+		totalBytes := cmp.Or(d.node.totalBytes.Load(), testDiskBytes)
+		return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: freeBytes, UsedBytes: totalBytes - freeBytes}, nil
 	}
 	return d.FS.GetDiskUsage(path)
 }
@@ -98,12 +100,18 @@ type testCluster struct {
 	lastAttempt uint64
 	// onOpen, unless nil, receives each replica that opens.
 	onOpen func(*replica)
+	// hostOptions has the sizes and rates of the log and of snapshots.
+	hostOptions rafthost.Options
 }
 
 func startCluster(t *testing.T) *testCluster { return startClusterInVersion(t, codec.MaxVersion) }
 
 func startClusterInVersion(t *testing.T, version codec.Version) *testCluster {
-	c := &testCluster{World: world.New(1), t: t}
+	return startClusterWithOptions(t, version, rafthost.Options{})
+}
+
+func startClusterWithOptions(t *testing.T, version codec.Version, hostOptions rafthost.Options) *testCluster {
+	c := &testCluster{World: world.New(1), t: t, hostOptions: hostOptions}
 	c.InitialVersion = version
 	t.Cleanup(c.Close)
 	c.client = c.StartNode(clientNode)
@@ -143,6 +151,8 @@ func (c *testCluster) waitForLeader(nodes []*testNode) {
 
 func (c *testCluster) startService(node *testNode) *rafthost.Host {
 	host, err := rafthost.NewHost(node.Loop, rafthost.Options{
+		MaxLogBytes: c.hostOptions.MaxLogBytes, WAL: c.hostOptions.WAL,
+		SnapshotChunkBytes: c.hostOptions.SnapshotChunkBytes, SnapshotBytesPerSecond: c.hostOptions.SnapshotBytesPerSecond,
 		FS: limitedDisk{node.disk, node}, Directory: "/data", GetWitnesses: func() witness.Members { return witness.Members{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {

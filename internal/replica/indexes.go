@@ -84,6 +84,9 @@ func (l *leader) createIndexStep(task *eventloop.Task) command {
 	if stored.NeedsDefinitions(&definitions) {
 		return &setIndexesCommand{definitions}
 	}
+	if l.group.ShouldDelayBackgroundWork() {
+		return nil
+	}
 	// A backfill leaves the disk's reserve to the writes that a nearly full shard still accepts.
 	if position := slices.IndexFunc(stored.Indexes, func(index objectindex.Index) bool { return !index.IsComplete() }); position >= 0 && !l.group.IsNearFull() {
 		if step := l.readBackfillStep(task, &stored.Indexes[position]); step != nil {

@@ -27,6 +27,8 @@ func (l *leader) proposeIngestEntry(caller eventloop.Caller, id uint64, body com
 		l.refuse(caller, wire.StatusNotOwner)
 	case needsSpace && l.group.IsNearFull():
 		l.refuse(caller, wire.StatusNoSpace)
+	case needsSpace && l.group.ShouldDelayWrites(false):
+		l.refuse(caller, wire.StatusBusy)
 	case !l.rounds.hasClaimedTerm:
 		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
 		l.refuse(caller, wire.StatusBusy)

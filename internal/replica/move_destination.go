@@ -104,10 +104,15 @@ func (d *moveDestination) runCopier(task *eventloop.Task) {
 	}
 }
 
+// hasSpaceForChunk lets a follower's repeated snapshot delay a move only until its fence, from which clients wait for the move.
+func (d *moveDestination) hasSpaceForChunk() bool {
+	return !d.group.IsNearFull() && (d.fencedMove == d.state.Move.ID || !d.group.ShouldDelayBackgroundWork())
+}
+
 // copySpan returns when the move ends or a chunk fails. Exports overlap each other and the imports.
 func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline, window *importWindow) {
 	move, proposedThrough, maxPendingCount := exports.move.ID, exports.progress.Through, maxPendingScanCount
-	for window.waitForCount(task, maxPendingCount-1) && d.state.Move.ID == move && !d.group.IsNearFull() {
+	for window.waitForCount(task, maxPendingCount-1) && d.state.Move.ID == move && d.hasSpaceForChunk() {
 		result := exports.receiveChunk(task)
 		reply := result.reply
 		if reply == nil {
