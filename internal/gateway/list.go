@@ -107,6 +107,9 @@ type List struct {
 	hasLateHeader bool
 	// deletionDeadline is zero until the list first waits for a range deletion.
 	deletionDeadline time.Duration
+	// firstSnapshot is the first that an unpinned list has selected. Any later revision has all writes that precede the list, too.
+	// nextSnapshot, if positive, is such a revision that precedes a range deletion. The next start of the list consumes it.
+	firstSnapshot, nextSnapshot domain.Revision
 	// isPrefetched is set if the list began as a speculative one.
 	isPrefetched bool
 	// isSentInParts is set once a response could not be buffered, for its size or for lack of memory.
@@ -259,8 +262,8 @@ func (l *List) run(task *eventloop.Task) {
 	const maxExpiries = 3
 	reader := listReader{List: l}
 	err := reader.read(task)
-	if errors.Is(err, ErrHiddenRevision) && l.request.Revision <= 0 && !l.hasSentChunk {
-		err = l.replaceHiddenSnapshot(task)
+	if hidden := (HiddenRevisionError{}); errors.As(err, &hidden) && l.request.Revision <= 0 && !l.hasSentChunk {
+		err = l.replaceHiddenSnapshot(task, hidden.PreviousRevision)
 	}
 	// An unpinned list whose snapshot expired in the queue takes a newer one, and one that Defragment has expired an equal one.
 	if errors.Is(err, ErrCompacted) && (l.request.Revision <= 0 || l.gateway.precedesErasure(l.request.Revision)) && !l.hasSentChunk && l.expiryCount < maxExpiries {

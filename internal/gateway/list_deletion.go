@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
@@ -43,6 +44,9 @@ func (l *List) getDeletionTimeout() time.Duration {
 // because a recovered shard may lack its fence. The list holds no memory, scan slot or turn meanwhile.
 func (r *listReader) waitForDeletions(task *eventloop.Task) error {
 	for !r.isPinned() && r.gateway.getState().IsDeletingSpan(r.request.Span, r.snapshot) {
+		if previous := r.findLaterCommit(); previous > 0 {
+			return HiddenRevisionError{previous}
+		}
 		r.gateway.starts.releaseTurn(r.List)
 		if r.isSpeculative() || !r.gateway.viewChanges.Wait(task, r.getDeletionTimeout()) {
 			return ErrDeletionPending
@@ -51,9 +55,33 @@ func (r *listReader) waitForDeletions(task *eventloop.Task) error {
 	return nil
 }
 
-// replaceHiddenSnapshot returns errRestart, unless the list has waited too long.
-func (l *List) replaceHiddenSnapshot(task *eventloop.Task) error {
-	if l.getDeletionTimeout() <= 0 {
+// findLaterCommit returns the revision of a deletion that may hide the snapshot and follows firstSnapshot, or zero.
+func (r *listReader) findLaterCommit() domain.Revision {
+	for _, deletion := range r.gateway.getState().Deletions {
+		if deletion.Phase == cluster.DeletionCommitted && deletion.Span.Overlaps(r.request.Span) && deletion.Revision < r.snapshot && r.canUseSnapshot(deletion.Revision) {
+			return deletion.Revision
+		}
+	}
+	return 0
+}
+
+// canUseSnapshot reports whether an unpinned list may read revision. An ingest adds keys at past revisions.
+func (l *List) canUseSnapshot(revision domain.Revision) bool {
+	return l.firstSnapshot > 0 && revision >= max(l.firstSnapshot, l.gateway.getState().IngestRevision)
+}
+
+func (r *listReader) setUnpinnedSnapshot(fresh freshRevision) {
+	r.snapshot, r.minClosed, r.firstSnapshot = fresh.current, fresh.minClosed, cmp.Or(r.firstSnapshot, fresh.current)
+	if r.canUseSnapshot(r.nextSnapshot) && r.nextSnapshot < fresh.current {
+		r.snapshot, r.headerRevision, r.minClosed = r.nextSnapshot, r.nextSnapshot, 0
+	}
+	r.nextSnapshot = 0
+}
+
+// replaceHiddenSnapshot returns errRestart, unless the list has waited too long. previousRevision precedes the deletion that hides
+// the snapshot. If the list may read that revision, it has only missed the gap between two deletions, and need not await another.
+func (l *List) replaceHiddenSnapshot(task *eventloop.Task, previousRevision domain.Revision) error {
+	if l.nextSnapshot = previousRevision; l.getDeletionTimeout() <= 0 && !l.canUseSnapshot(previousRevision) {
 		return ErrDeletionPending
 	}
 	l.account.releaseBuffered()

@@ -124,7 +124,7 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) error {
 		return err
 	}
 	if r.headerRevision = fresh.current; r.snapshot <= 0 {
-		r.snapshot, r.minClosed = fresh.current, fresh.minClosed
+		r.setUnpinnedSnapshot(fresh)
 	}
 	if r.snapshot > r.headerRevision {
 		return ErrFutureRevision

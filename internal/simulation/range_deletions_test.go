@@ -437,17 +437,76 @@ func TestLongRangeDeletionsOnSeveralShardsStarveNoList(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRangeDeletionsAboveTheExclusiveDurationStarveAList(t *testing.T) {
-	expectLossyFailure(t, 1, gateway.ErrUnavailable.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
-		return startDeletionTest(w, task).countDuringDeletions(deletedSpan, 15*time.Second, earlyKey, lateKey)
+func TestRangeDeletionsOfFifteenSecondsStarveNoList(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		if err := d.countDuringDeletions(deletedSpan, 15*time.Second, earlyKey, lateKey); err != nil {
+			d.failTask(d.task, ruleRecovery, "%v", err)
+		}
 	})
 }
 
-func TestKnownIssueRangeDeletionsOfSeveralTypesStarveAList(t *testing.T) {
-	expectLossyFailure(t, 1, gateway.ErrUnavailable.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
-		d := startDeletionTest(w, task)
+func TestRangeDeletionsOfSeveralTypesStarveNoList(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
 		d.allowLoss([]keyspace.Span{keyspace.NewKeySpan(keys[0])}, nil)
-		return d.countDuringDeletions(keyspace.Span{}, 4*time.Second, keys[0], lateKey)
+		if err := d.countDuringDeletions(keyspace.Span{}, 4*time.Second, keys[0], lateKey); err != nil {
+			d.failTask(d.task, ruleRecovery, "%v", err)
+		}
+	})
+}
+
+// The lists' gateway learns of each end only after the next deletion has committed.
+func TestListThatMissesTheGapsBetweenRangeDeletionsSucceeds(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		for _, m := range excludeMachines(d.machines, d.getGateway(1)) {
+			d.network.linkDelays[m.ID][d.getGateway(1).ID] = 600 * time.Millisecond
+		}
+		defer clear(d.network.linkDelays[:])
+		d.task.Sleep(10 * time.Second)
+		if err := d.countDuringDeletions(deletedSpan, 4*time.Second, lateKey); err != nil {
+			d.failTask(d.task, ruleRecovery, "%v", err)
+		}
+	})
+}
+
+func TestStalledRangeDeletionBlocksNoOtherShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUnreachable bool
+		timeout       time.Duration
+	}{"unreachable": {true, 8 * time.Second}, "without progress": {false, shardclient.RequestTimeout + 5*time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runDeletionTest(t, func(d *deletionTest) {
+				defer d.startDeletion(wire.DeletionCommit)()
+				if test.isUnreachable {
+					filter := d.world.Filter
+					d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+						request, isRequest := message.(wire.ShardRequest)
+						return (!isRequest || request.GetTarget().Shard != d.lateShard) && filter(from, to, message)
+					}
+				}
+				p, span, startTime := d.getGateway(1).process, keyspace.NewKeySpan(keys[0]), d.world.GetTime()
+				p.Loop.Tuning.Deletions.MaxShortKeyCount = 0
+				d.allowLoss([]keyspace.Span{span}, nil)
+				d.history.AddRangeDeletion(span)
+				err := d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
+					_, err := p.Deleter.DeleteRange(task, 0, span, func() bool { return d.world.GetTime()-startTime > test.timeout })
+					return err
+				})
+				if err != nil {
+					d.failTask(d.task, ruleRecovery, "delete %v within %v: %v", span, test.timeout, err)
+				}
+			})
+		})
+	}
+}
+
+func TestRangeDeletionOfADistantGatewayDelaysOthersOnlyBriefly(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		distant := d.getGateway(0)
+		defer d.delayLinks(distant)()
+		// The gateway is cut off after its first step.
+		defer d.startDeletion(wire.DeletionFence)()
+		defer d.network.partitionMachines([]*machine{distant}, excludeMachines(d.machines, distant))()
+		d.requireAnswer(earlyKey, wire.MutationPut, 8*time.Second, nil)
 	})
 }
 

@@ -26,6 +26,7 @@ type Values struct {
 	ShardClient ShardClient
 	Tick        Tick
 	Watches     Watches
+	Deletions   Deletions
 }
 
 // NewDefault returns the production values.
@@ -47,6 +48,7 @@ func DrawValues(random *rand.Rand) Values {
 		ShardClient: drawShardClient(random),
 		Tick:        drawTick(random),
 		Watches:     drawWatches(random),
+		Deletions:   drawDeletions(random),
 	}
 }
 

@@ -11,12 +11,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/monitor"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
 	// deletionDecisionTimeout is how long a range deletion stays fenced if its gateway does not decide it.
 	// decisionRoundTripCount allows for slow links.
 	deletionDecisionTimeout, decisionRoundTripCount = 5 * time.Second, 16
+	// Links that are slow only for the gateway add at most maxGatewayAllowance, since all other gateways hold the range meanwhile.
+	// The gateway needs minDecisionRoundTripCount for its decision.
+	maxGatewayAllowance, minDecisionRoundTripCount = 2 * time.Second, 3
 	// inheritedDecisionTimeout replaces it for a deletion of an earlier term, which may have waited for long already.
 	inheritedDecisionTimeout = time.Second
 	// deletionProgressTimeout is how long the finished shards of a deletion wait for one that deletes no key. It allows
@@ -64,11 +68,7 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 	c.steps.Synchronize(c.Loop, listDeletionSteps(state), func(task *eventloop.Task, key deletionStepKey) {
 		var command catalogstate.Command = catalogstate.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
-			timeout := deletionDecisionTimeout
-			if key.id <= c.startVersion {
-				timeout = inheritedDecisionTimeout
-			}
-			task.Sleep(timeout + decisionRoundTripCount*state.FindDeletion(key.id).RoundTrip)
+			task.Sleep(c.getDecisionTimeout(state.FindDeletion(key.id)))
 		} else {
 			defer delete(c.progressDeadlines, key)
 			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
@@ -79,13 +79,31 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 	})
 }
 
+// getRoundTrip is Deletion.RoundTrip as the controller measures it.
+func (c *deletionController) getRoundTrip(deletion *cluster.Deletion) time.Duration {
+	return health.GetSpanRoundTrip(c.Loop, c.View.GetState(), deletion.Span.Span, c.Shards.GetKnownLeader)
+}
+
+// getDecisionTimeout returns zero if the gateway is too distant to decide in time.
+func (c *deletionController) getDecisionTimeout(deletion *cluster.Deletion) time.Duration {
+	allowance := min(decisionRoundTripCount*deletion.RoundTrip, max(maxGatewayAllowance, decisionRoundTripCount*c.getRoundTrip(deletion)))
+	switch {
+	case minDecisionRoundTripCount*deletion.RoundTrip > deletionDecisionTimeout+allowance:
+		return 0
+	case deletion.ID <= c.startVersion:
+		return inheritedDecisionTimeout + allowance
+	}
+	return deletionDecisionTimeout + allowance
+}
+
 // finishDeletion repeats the decision to shard until that has lifted its fence.
 func (c *deletionController) finishDeletion(task *eventloop.Task, deletion *cluster.Deletion, shard domain.ShardID) {
 	request := &wire.DeletionRequest{Target: wire.Target{Shard: shard}, Step: wire.DeletionAbort, ID: deletion.ID}
 	if deletion.Phase == cluster.DeletionCommitted {
 		request.Step, request.Span, request.Revision = wire.DeletionCommit, deletion.Span.Span, deletion.Revision
 	}
-	key, timeout, keyCount := deletionStepKey{deletion.ID, shard}, deletionProgressTimeout+progressRoundTripCount*deletion.RoundTrip, int64(0)
+	timeout := deletionProgressTimeout + progressRoundTripCount*c.getRoundTrip(deletion)
+	key, keyCount := deletionStepKey{deletion.ID, shard}, int64(0)
 	c.progressDeadlines[key] = c.Loop.GetTime() + timeout
 	task.RunWithRetry(func() bool {
 		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply)

@@ -19,6 +19,7 @@ package rangedelete
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,7 +68,9 @@ type Deleter struct {
 
 // NewDeleter returns the deleter of a node with the given components.
 func NewDeleter(loop *eventloop.Loop, view *cluster.View, catalogClient *catalog.Client, sequencerClient *sequencer.Client, shards *shardclient.Client, g *gateway.Gateway) *Deleter {
-	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g, pacer: pacer{startTimes: map[uint64]time.Duration{}}}
+	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g}
+	d.pacer = pacer{deletions: map[uint64]*observedDeletion{}, isShardDown: func(shard domain.ShardID) bool { return shards.GetOutageDuration(shard) >= fenceTimeout }}
+	d.pacer.observeState(view.GetState(), loop.GetTime())
 	view.AddListener(func(state *cluster.State) {
 		now, previousGapEnd := loop.GetTime(), d.pacer.gapEnd
 		if d.pacer.observeState(state, now); d.pacer.gapEnd != previousGapEnd {
@@ -104,7 +107,9 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 		case counted.Count == 0:
 			return Result{Revision: counted.HeaderRevision}, nil
 		}
-		id, err := d.startDeletion(task, catalogstate.StartDeletion{Span: keyspace.BinarySpan{Span: span}})
+		d.checkProgress(task.Loop, counted.HeaderRevision)
+		isShort := counted.Count <= task.Loop.Tuning.Deletions.MaxShortKeyCount
+		id, err := d.startDeletion(task, catalogstate.StartDeletion{Span: keyspace.BinarySpan{Span: span}}, isShort)
 		if err == nil {
 			var result Result
 			err = d.gateway.RunSpanWrite(task, span, func() (err error) {
@@ -142,9 +147,9 @@ func (d *Deleter) checkLeaders(task *eventloop.Task, shards []domain.ShardID) (e
 }
 
 // startDeletion returns catalogstate.ErrConflict if the view does not allow command within checkInterval.
-func (d *Deleter) startDeletion(task *eventloop.Task, command catalogstate.StartDeletion) (id uint64, err error) {
+func (d *Deleter) startDeletion(task *eventloop.Task, command catalogstate.StartDeletion, isShort bool) (id uint64, err error) {
 	if !d.waitUntil(task, func() bool {
-		if d.isStarting || !d.pacer.canStart(d.view.GetState(), command.Span.Span, task.Loop.GetTime()) {
+		if d.isStarting || !d.pacer.canStart(d.view.GetState(), isShort, task.Loop.GetTime()) {
 			return false
 		}
 		_, _, err := catalogstate.ApplyCommand(d.view.GetState(), command)
@@ -157,22 +162,28 @@ func (d *Deleter) startDeletion(task *eventloop.Task, command catalogstate.Start
 		d.isStarting = false
 		d.changed.Broadcast()
 	}()
-	command.Revision, command.RoundTrip = d.sequencer.GetKnownRevision(), d.getRoundTrip(task.Loop, command.Span.Span)
+	command.Revision = d.sequencer.GetKnownRevision()
+	command.RoundTrip = health.GetSpanRoundTrip(task.Loop, d.view.GetState(), command.Span.Span, d.shards.GetKnownLeader)
 	result, err := d.catalog.Execute(task, command)
 	return result.Value, err
 }
 
-// getRoundTrip returns the longest round trip to the nodes that a deletion of span needs for its decision.
-func (d *Deleter) getRoundTrip(loop *eventloop.Loop, span keyspace.Span) time.Duration {
-	state := d.view.GetState()
-	roundTrip := health.GetQuorumRoundTrip(loop, state.FindShard(domain.CatalogShard))
-	for _, route := range state.Routing.Partition(span) {
-		roundTrip = max(roundTrip, health.GetQuorumRoundTrip(loop, state.FindShard(route.Shard)))
-		if leader := d.shards.GetKnownLeader(route.Shard); leader != 0 {
-			roundTrip = max(roundTrip, loop.GetPath(leader).RoundTrip)
+// checkProgress counts the keys that remain for the deletions under way, at the fresh revision.
+func (d *Deleter) checkProgress(loop *eventloop.Loop, revision domain.Revision) {
+	for _, deletion := range d.view.GetState().Deletions {
+		observed := d.pacer.deletions[deletion.ID]
+		if observed.isCounting || loop.GetTime()-observed.countTime < checkInterval {
+			continue
 		}
+		observed.isCounting = true
+		loop.StartTask(func(task *eventloop.Task) {
+			keyCount := int64(math.MaxInt64)
+			if counted, err := d.gateway.CountKeys(task, gateway.ListRequest{Span: deletion.Span.Span, Revision: revision}); err == nil {
+				keyCount = counted.Count
+			}
+			observed.recordCount(keyCount, loop.GetTime())
+		})
 	}
-	return roundTrip
 }
 
 // waitUntil reports whether condition has become true within checkInterval.

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 // ListPeers returns, in order, the other nodes that share a Raft group with node.
@@ -67,6 +68,19 @@ func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency 
 func GetQuorumRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Duration {
 	voters := listVoterNodes(*shard)
 	return FindRoundTrip(loop, voters, len(voters)/2+1)
+}
+
+// GetSpanRoundTrip returns the longest round trip to a majority of the catalog, and to the leaders and majorities of the
+// owners of span. getLeader returns zero if the leader is unknown.
+func GetSpanRoundTrip(loop *eventloop.Loop, state *cluster.State, span keyspace.Span, getLeader func(domain.ShardID) domain.NodeID) time.Duration {
+	roundTrip := GetQuorumRoundTrip(loop, state.FindShard(domain.CatalogShard))
+	for _, route := range state.Routing.Partition(span) {
+		roundTrip = max(roundTrip, GetQuorumRoundTrip(loop, state.FindShard(route.Shard)))
+		if leader := getLeader(route.Shard); leader != 0 {
+			roundTrip = max(roundTrip, loop.GetPath(leader).RoundTrip)
+		}
+	}
+	return roundTrip
 }
 
 // GetNearestRoundTrip returns the round trip to the nearest replica of shard that answers, or zero.

@@ -33,6 +33,7 @@ type BackupOptions struct {
 
 // WriteBackup saves the cluster to target.
 func WriteBackup(ctx context.Context, c *clusterclient.Cluster, target backup.Target, options BackupOptions, reporter paging.Reporter) (paging.Result, error) {
+	firstRevision, isCurrent := c.Revision, options.Revision == 0
 	for {
 		revision := cmp.Or(options.Revision, c.Revision)
 		manifest, err := buildManifest(ctx, c, revision, options.SkipsUnreachableShards)
@@ -51,15 +52,15 @@ func WriteBackup(ctx context.Context, c *clusterclient.Cluster, target backup.Ta
 			source := ReadSnapshot(ctx, c, manifest, stateTime, options.MaxByteRate)
 			err, isRepeatable = target.WriteBackup(ctx, manifest, paging.ReportPages(ctx, source, &result.Totals, reporter, "saving")), target.Stream == nil
 		}
-		if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
+		if err == nil && isCurrent && len(manifest.MissingSpans) == 0 {
 			RecordBackup(ctx, c, manifest.StartTime, reporter.ReportMessage)
 		}
 		if !errors.Is(err, admin.ErrRevisionRefused) || !isRepeatable {
 			return result, err
 		}
 		// A current backup must have all acknowledged writes, and one of the past no later state.
-		if options.Revision == 0 {
-			err = c.Refresh(ctx)
+		if isCurrent {
+			options.Revision, err = findCurrentRevision(ctx, c, manifest, firstRevision)
 		} else {
 			options.Revision, err = findReadableRevision(ctx, c, manifest)
 		}
@@ -93,6 +94,23 @@ func findReadableRevision(ctx context.Context, c *clusterclient.Cluster, manifes
 		revision = min(revision, reply.Revision)
 	}
 	return revision, nil
+}
+
+// findCurrentRevision refreshes c until it finds a readable revision from minRevision on, and returns that, or zero if it is c.Revision.
+// It need not hit the short gap between two range deletions, since the revision before the later one qualifies.
+func findCurrentRevision(ctx context.Context, c *clusterclient.Cluster, manifest backup.Manifest, minRevision domain.Revision) (domain.Revision, error) {
+	for {
+		if err := c.Refresh(ctx); err != nil {
+			return 0, err
+		}
+		manifest.Revision = c.Revision
+		switch revision, err := findReadableRevision(ctx, c, manifest); {
+		case err != nil || revision == c.Revision:
+			return 0, err
+		case revision >= max(minRevision, c.State.CompactRevision) && len(c.ListReplacedSpans(revision)) == 0:
+			return revision, nil
+		}
+	}
 }
 
 // buildManifest describes a backup of revision. Only with allowsMissingSpans can it have MissingSpans.

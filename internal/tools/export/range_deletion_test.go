@@ -2,6 +2,7 @@ package export
 
 import (
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,29 @@ func TestPartialBackupInsideARangeDeletionReadsNoMissingSpan(t *testing.T) {
 	})
 	require.EqualValues(t, 50, manifest.Revision)
 	require.Equal(t, replaced, manifest.MissingSpans)
+}
+
+// Revision 95 lies between two range deletions. Revision 80 precedes both, and the start of the backup.
+func TestCurrentBackupReadsTheRevisionBetweenTwoRangeDeletions(t *testing.T) {
+	state := cluster.State{ClusterID: 1, Sequencer: cluster.Sequencer{Ceiling: 200}, Shards: []cluster.Shard{{ID: 1}}, Routing: keyspace.Table{{Shard: 1}}}
+	var searchCount, refusalCount atomic.Int64
+	c := clustertest.ConnectToFakeGateway(t, state, func(request *ingest.Request) (reply ingest.Reply, err error) {
+		switch {
+		case request.Operation == ingest.FindReadable:
+			if reply.Revision = 95; searchCount.Add(1) == 1 {
+				reply.Revision = 80
+			}
+		case request.Operation != ingest.ReadPage || request.Revision == 80 || request.Revision == 95:
+		case refusalCount.Add(1) > 20:
+			err = status.Error(codes.FailedPrecondition, "the backup tries only current revisions")
+		default:
+			err = status.Error(codes.Aborted, "the revision is inside a range deletion")
+		}
+		return reply, err
+	})
+	c.Revision = 90
+	path := filepath.Join(t.TempDir(), "current.backup")
+	result, err := WriteBackup(t.Context(), c, newFileTarget(t, path), BackupOptions{}, clustertest.SilentReporter{})
+	require.NoError(t, err)
+	require.EqualValues(t, 95, result.Revision)
 }

@@ -46,6 +46,7 @@ type Catalog interface {
 type ShardClient interface {
 	CallLeader(task *eventloop.Task, request wire.ShardRequest, timeout time.Duration) wire.ShardReply
 	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
+	GetKnownLeader(shard domain.ShardID) domain.NodeID
 }
 
 // Sequencer is the part of *sequencer.Client that the controller uses.
