@@ -140,7 +140,7 @@ func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline
 		} else if window.pendingCount == 0 && !window.hasFailed {
 			recordProgress()
 		}
-		if isLast && exports.openCount == 0 && (d.fencedMove != move || reply.Fence != 0) {
+		if isLast && (d.fencedMove != move || reply.Fence != 0) {
 			d.wakes.Wait(task, interval)
 		}
 	}

@@ -52,6 +52,9 @@ type exportPipeline struct {
 	arrivals  eventloop.Signal
 	// replyDeadline is when the next reply is due. It is valid while a continuation is unanswered.
 	replyDeadline time.Duration
+	// hasCaughtUp is set by the first chunk with IsLast. The continuations that are still open are then ignored: the
+	// fence may follow at once, and the controller would abort the move before a lost one has timed out.
+	hasCaughtUp bool
 }
 
 // receiveChunk returns the chunk that follows p.progress. After a failure p must not be used again.
@@ -62,6 +65,9 @@ func (p *exportPipeline) receiveChunk(task *eventloop.Task) exportResult {
 	}
 	result.reply.Progress.ChunkCount = p.progress.ChunkCount
 	p.progress, p.sourceNode = result.reply.Progress, result.reply.Leader
+	if result.reply.IsLast {
+		p.hasCaughtUp, p.openCount, p.results = true, 0, nil
+	}
 	return result
 }
 
@@ -113,6 +119,9 @@ func (p *exportPipeline) requestContinuation() {
 	}
 	p.openCount++
 	p.loop.Call(p.sourceNode, request, maxOpenExportCount*p.timeout, func(message wire.Message, _ error) {
+		if p.hasCaughtUp {
+			return
+		}
 		p.replyDeadline = p.loop.GetTime() + p.timeout
 		p.results = append(p.results, p.convertReply(request, message, startTime))
 		p.arrivals.Broadcast()
