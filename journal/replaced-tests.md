@@ -314,3 +314,11 @@ These follow [the change of mechanism](reported-stalls.md). No other model has c
 |---|---|
 | `TestFewOperationsWaitForALeaderThatCannotCommitInFormat6` | The same test, in format version 6. Its scripted leader reports nothing, and only that version infers a stall. |
 | `checkWaiterLimit`, of three former expected failures in shardclient | Its scripted leader reports its delay. As many new writes may wait as earlier ones have ended, so the total is still eight. The former check allowed none, which the case with one commit could not meet. |
+
+## Background work
+
+| Test | Change |
+|---|---|
+| `TestPageReadsItsPartsConcurrently` | A former expected failure. Stricter: it requires at most 20 round trips, where the issue was 400, and adds larger parts and a pinned page. |
+| `TestRangeDeletionsOfFifteenSecondsStarveNoList`, `TestRangeDeletionsOfSeveralTypesStarveNoList` | Former expected failures, with the same workloads, on three seeds instead of one. |
+| `TestBackgroundWorkCostsNoFurtherSnapshot` | It replaces `TestKnownIssueUndelayedEntriesCostAFurtherSnapshot`, with the same load and limit. Its entries stood for those of moves, and now ask `ShouldDelayBackgroundWork` as those do. The tests of `replica/repeated_snapshot_test.go` check each real proposer. |

@@ -18,7 +18,10 @@
   must be one record and so holds only some megabytes.
 - **Cost:** a replica without space lags, so its shard survives no further failure. On a tight disk the longer log can shorten the history. During a repeated
   snapshot the leader writes each entry twice, and a slow follower can limit its shard's write rate until it has caught up.
-- **Limits:** the first snapshot is lost. Moves, imports and range deletes are not delayed, so one of them can cost a further snapshot. So does a change of the leader.
-  `TestKnownIssueUndelayedEntriesCostAFurtherSnapshot` is the expected failure, with entries that bypass the delay as theirs do.
+- **Background work (D32):** the entries of moves, imports, range deletes and backfills bypassed that delay, and cost further snapshots. Imports and range deletes now wait as writes do.
+  Backfills, and moves until their fence, wait from half of that space, which leaves the rest to clients. The controller aborts a move that has waited for 30 s, and repeats it later.
+  The four `TestRepeatedSnapshotDelays...` tests in `replica` fail without this. It was not run on real processes.
+- **Limits:** the first snapshot is lost, and so is one during a change of the leader. For a very slow follower, see [N284](N284-slow-follower-stalls-writes.md): the leader
+  can only stop the writes or drop its log, and the shard's clients come first. Releasing that log in smaller steps than segments would slow all writes to that follower's rate instead.
 - **Test:** `TestGroupContinuesWithoutAReplicaThatIsOutOfSpace`, `TestSnapshotConvergesIfItsWritesExceedTheFreeSpace`,
   `TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges` and `TestStalledSnapshotDelaysNoWrites` in `raftgroup`. The second and third fail without the separate log.
