@@ -30,7 +30,7 @@ type Path struct {
 	Silence time.Duration
 	// Age is that of the newest request whose reply has confirmed RoundTrip.
 	Age time.Duration
-	// NeedsLargePing follows a failed connection, and makes the path ignore all replies but that to a padded ping.
+	// NeedsLargePing follows ConnectionLost, and makes the path ignore all replies but that to a padded ping.
 	// A path that loses only large packets would otherwise recover with each new connection.
 	NeedsLargePing bool
 

@@ -142,12 +142,31 @@ func (l *Loop) dispatchMessage(caller Caller, message wire.Message) {
 	}
 }
 
-// DeliverDisconnect notifies the listeners, unless node is relayed, and fails the pending calls to node. Only a driver
-// calls it.
+// DisconnectCause tells whether a disconnect may be due to the size of packets; see Path.NeedsLargePing.
+type DisconnectCause int
+
+const (
+	// ConnectionLost follows an established connection that has stalled or was reset.
+	ConnectionLost DisconnectCause = iota
+	// ConnectionEnded follows one that has delivered all of the peer's messages, or a dial without an answer.
+	ConnectionEnded
+	// ConnectionRefused shows that the peer's process has ended, which explains any earlier ConnectionLost.
+	ConnectionRefused
+)
+
+// DeliverDisconnect is DeliverDisconnectWithCause for ConnectionLost.
 func (l *Loop) DeliverDisconnect(node domain.NodeID) {
+	l.DeliverDisconnectWithCause(node, ConnectionLost)
+}
+
+// DeliverDisconnectWithCause notifies the listeners, unless node is relayed, and fails the pending calls to node. Only a driver
+// calls it.
+func (l *Loop) DeliverDisconnectWithCause(node domain.NodeID, cause DisconnectCause) {
 	failed := l.calls.listCalls(func(pending *call) bool { return pending.to == node })
 	peer := l.GetPeer(node)
-	peer.Direct.isAwaited, peer.Direct.isDisconnected, peer.Direct.NeedsLargePing = true, true, peer.IsProbed
+	if peer.Direct.isAwaited, peer.Direct.isDisconnected = true, true; cause != ConnectionEnded {
+		peer.Direct.NeedsLargePing = peer.IsProbed && cause == ConnectionLost
+	}
 	for _, listener := range l.disconnectListeners {
 		if !peer.IsRelayed {
 			listener(node)

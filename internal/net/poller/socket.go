@@ -37,3 +37,21 @@ func DuplicateDescriptor(socket net.Conn) (int, error) {
 
 // IsRetryable reports whether err, from ReadSocket or WriteSocket, leaves the socket usable.
 func IsRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
+
+// SocketState is the kernel's view of a TCP connection. Only Linux reports more than HasInput.
+type SocketState struct {
+	// HasInput reports received bytes that have not been read.
+	HasInput bool
+	// IsRetransmitting reports an expired retransmission timer, or unanswered probes. A peer that
+	// does not read causes neither, because its kernel answers the probes of its closed window.
+	IsRetransmitting  bool
+	AcknowledgedBytes uint64
+}
+
+// GetSocketState returns the state of the non-blocking socket with descriptor. It is safe beside a read.
+func GetSocketState(descriptor int) (state SocketState) {
+	count, _, _ := unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_PEEK) // After a failure, the next read reports the end of the input.
+	state.HasInput = count > 0
+	state.IsRetransmitting, state.AcknowledgedBytes = getSendState(descriptor)
+	return state
+}

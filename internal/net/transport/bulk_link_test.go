@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,21 +51,6 @@ func TestBulkMessagesUseTheOtherLinkWhileDialsFail(t *testing.T) {
 	}
 }
 
-func TestSilentBulkLinkCausesALargePacketOnTheOtherLink(t *testing.T) {
-	t.Parallel()
-	listener := listenOnLoopback(t)
-	defer func() { require.NoError(t, listener.Close()) }()
-	node := startNode(t, 1, listener.Addr().String())
-	node.runOnLoop(func() { node.Loop.Notify(2, &echoMessage{}) })
-	peer := acceptPeer(t, listener)
-	_, err := peer.Write(acknowledgementFrame)
-	require.NoError(t, err)
-	node.runOnLoop(func() { node.Loop.Notify(2, &bulkMessage{}) })
-	acceptPeer(t, listener)
-	_, err = io.ReadFull(peer, make([]byte, eventloop.MaxPacketSize))
-	require.NoError(t, err)
-}
-
 func TestLargePacketAwaitsNoAcknowledgement(t *testing.T) {
 	d := &Driver{ctx: t.Context()}
 	c := d.newConnection()
@@ -74,4 +58,27 @@ func TestLargePacketAwaitsNoAcknowledgement(t *testing.T) {
 	d.sendLargePacket(2)
 	require.EqualValues(t, eventloop.MaxPacketSize, c.queueSize.Load())
 	require.Zero(t, c.silentCheckCount.Load())
+}
+
+// The test closes the connection itself, instead of dropping its packets.
+func TestBulkMessagesUseTheOtherLinkAfterAStalledConnection(t *testing.T) {
+	t.Parallel()
+	var peerAddress atomic.Value
+	node := startNode(t, 1, "", func(options *Options) {
+		options.ResolveAddress = func(domain.NodeID) string { return peerAddress.Load().(string) }
+	})
+	peer := startNode(t, 2, "")
+	peerAddress.Store(peer.address)
+	node.requireEcho(t, 2)
+	_, err := node.callPeer(2, &bulkMessage{})
+	require.NoError(t, err)
+
+	peerAddress.Store("")
+	node.runOnLoop(func() { node.getLink(linkID{2, true}).connections[0].cancel(errStalled) })
+	require.Eventually(t, func() bool {
+		return node.Statistics.DisconnectCount.Load() > 0 && peer.Statistics.DisconnectCount.Load() > 0
+	}, testTimeout, time.Millisecond)
+	node.requireEcho(t, 2)
+	_, err = node.callPeer(2, &bulkMessage{})
+	require.NoError(t, err)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // acceptPeer answers the next dial of listener as node 2, and returns the connection after the handshake.
@@ -43,7 +44,7 @@ func TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements(t *testing.T) {
 	require.NoError(t, err)
 	var silent *connection
 	node.runOnLoop(func() { silent = node.getLink(linkID{peer: 2}).connections[0] })
-	require.Eventually(t, func() bool { return silent.silentCheckCount.Load() >= maxSilentCheckCount/2 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return silent.silentCheckCount.Load() >= int32(maxStalledCheckCount) }, testTimeout, time.Millisecond)
 
 	message := codec.Append(nil, &wire.Envelope{Message: &echoMessage{}})
 	startTime := time.Now()
@@ -59,27 +60,27 @@ func TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements(t *testing.T) {
 	require.LessOrEqual(t, bytes.Count(received, acknowledgementFrame), 1+int(time.Since(startTime)/time.Second))
 }
 
-func TestFewOfManySilentConnectionsCloseBeforeTheForcedClose(t *testing.T) {
+func TestFewOfManyStalledConnectionsCloseBeforeTheForcedClose(t *testing.T) {
 	const connectionCount = 200
-	node, silentCloses := startNode(t, 1, ""), flowcontrol.TokenBucket{Capacity: maxSilentCloseBurst}
+	node, closes := startNode(t, 1, ""), flowcontrol.TokenBucket{Capacity: maxCloseBurst}
 	var connections []*connection
 	for range connectionCount {
 		connections = append(connections, node.newConnection())
-		connections[len(connections)-1].recordSend()
 	}
 	closedCounts := map[int]int{}
-	for check := 1; check <= forcedCloseCheckCount; check++ {
-		silentCloses.Refill(time.Duration(check)*checkInterval, silentCloseRate)
+	for check := 1; check <= maxSilentCheckCount; check++ {
+		closes.Refill(time.Duration(check)*checkInterval, closeRate)
 		connections = slices.DeleteFunc(connections, func(c *connection) bool {
-			c.checkLiveness(&silentCloses)
+			c.recordKernelState(poller.SocketState{IsRetransmitting: true})
+			c.checkLiveness(&closes)
 			return c.ctx.Err() != nil
 		})
 		closedCounts[check] = connectionCount - len(connections)
 	}
-	require.Zero(t, closedCounts[maxSilentCheckCount-1])
-	require.InDelta(t, maxSilentCloseBurst, closedCounts[maxSilentCheckCount], 1)
-	require.InDelta(t, maxSilentCloseBurst+2*silentCloseRate, closedCounts[maxSilentCheckCount+int(2*time.Second/checkInterval)], 1)
-	require.Equal(t, connectionCount, closedCounts[forcedCloseCheckCount])
+	require.Zero(t, closedCounts[maxStalledCheckCount-1])
+	require.InDelta(t, maxCloseBurst, closedCounts[maxStalledCheckCount], 1)
+	require.InDelta(t, maxCloseBurst+2*closeRate, closedCounts[maxStalledCheckCount+int(2*time.Second/checkInterval)], 1)
+	require.Equal(t, connectionCount, closedCounts[maxSilentCheckCount])
 }
 
 func TestRedialRateIsBoundedOverAllPeers(t *testing.T) {

@@ -3,14 +3,11 @@ package transport
 import (
 	"context"
 	"errors"
-	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 const (
@@ -18,32 +15,9 @@ const (
 	maxDirectWriteSize = 256 << 10
 	// bulkBufferSize is small, because the rest of a longer frame is read directly into its own slice.
 	bulkBufferSize = 8 << 10
-
-	// A node that has received messages and then sent nothing for acknowledgementCheckCount checks
-	// acknowledges them. A node that has sent messages and received nothing for maxSilentCheckCount
-	// checks closes the connection. Failover does not wait for that, so the limit allows for several
-	// retransmissions. Counting checks rather than time keeps a node that was itself paused from
-	// suspecting its peers.
-	checkInterval             = 200 * time.Millisecond
-	acknowledgementCheckCount = 8
-	maxSilentCheckCount       = 20
-	// overdueCheckCount is the silence by which a healthy peer's acknowledgement has arrived.
-	overdueCheckCount = acknowledgementCheckCount + 2
-
-	// If many connections are silent, the node's own link is probably congested, and each closed one adds a handshake, resent
-	// requests and new feeds. After maxSilentCloseBurst of them, it therefore closes silentCloseRate a second, and
-	// those that have been silent for forcedCloseCheckCount checks.
-	maxSilentCloseBurst, silentCloseRate = 32, 5
-	forcedCloseCheckCount                = 4 * maxSilentCheckCount
-
-	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists.
-	keepAlivePeriod = 5 * time.Minute
 )
 
-var (
-	errReplaced = errors.New("peer opened a newer connection")
-	errSilent   = errors.New("peer stopped acknowledging messages")
-)
+var errReplaced = errors.New("peer opened a newer connection")
 
 // connection is one TCP connection, from before its handshake until it fails. The goroutine that
 // has dialled it reads a bulk connection, and passes any other to the receiver. Another goroutine exists only
@@ -78,30 +52,15 @@ type connection struct {
 	isQueueing bool
 	queueSize  atomic.Int64 // bytes in backlog, being written from it, or being encoded by sendPage
 
-	// silentCheckCount is zero unless messages were sent after the last received byte.
-	silentCheckCount atomic.Int32
-	// unacknowledgedCheckCount is zero unless messages were received after the last sent byte.
-	unacknowledgedCheckCount atomic.Int32
+	liveness
 	// idleCheckCount is the number of checks since the last message in either direction.
 	idleCheckCount  atomic.Int32
 	hasCloseNotice  atomic.Bool // the peer has sent one
 	isPeerReachable atomic.Bool // the peer has dialled this node, which ends the backoff
-	throttle        *throttle
-}
-
-// throttle shows whether a reader runs the loop or waits for it.
-type throttle struct {
-	// startTime is zero while the reader does neither.
-	startTime atomic.Int64
-}
-
-func (t *throttle) isProlonged(now time.Duration) bool {
-	startTime := time.Duration(t.startTime.Load())
-	return startTime != 0 && now-startTime > checkInterval
 }
 
 func (d *Driver) newConnection() *connection {
-	c := &connection{driver: d, isQueueing: true, throttle: &throttle{}}
+	c := &connection{driver: d, isQueueing: true}
 	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
 	return c
 }
@@ -126,7 +85,7 @@ func (c *connection) serveMessages() {
 			return
 		}
 		d.verifyPages(events)
-		d.finishReading(d.mailbox.addEvents(size, events...), c.throttle)
+		d.finishReading(d.mailbox.addEvents(size, events...))
 	}
 }
 
@@ -273,57 +232,4 @@ func (c *connection) writeBuffers(buffers net.Buffers) error {
 		}
 	}
 	return nil
-}
-
-// monitorConnections sends acknowledgements and detects dead peers. It runs off the loop, so that
-// a long batch does not look like a dead node.
-func (d *Driver) monitorConnections() {
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
-	var connections []*connection
-	silentCloses := flowcontrol.TokenBucket{Capacity: maxSilentCloseBurst}
-	for {
-		select {
-		case <-ticker.C:
-		case <-d.ctx.Done():
-			return
-		}
-		d.mutex.Lock()
-		connections = slices.AppendSeq(connections[:0], maps.Keys(d.connections))
-		d.mutex.Unlock()
-		silentCloses.Refill(d.GetTime(), silentCloseRate)
-		for _, c := range connections {
-			c.checkLiveness(&silentCloses)
-			c.checkIdleness()
-		}
-		clear(connections)
-	}
-}
-
-func (c *connection) checkLiveness(silentCloses *flowcontrol.TokenBucket) {
-	// A throttled reader sees neither the peer's messages nor its acknowledgements.
-	isThrottled := c.throttle.isProlonged(c.driver.GetTime())
-	if isThrottled || countCheck(&c.unacknowledgedCheckCount) >= acknowledgementCheckCount {
-		c.writeFrames(acknowledgementFrame, false)
-	}
-	if isThrottled {
-		return
-	}
-	switch count := countCheck(&c.silentCheckCount); {
-	case count >= forcedCloseCheckCount:
-		c.cancel(errSilent)
-	case count >= maxSilentCheckCount && silentCloses.GetDelay(silentCloseRate) == 0:
-		silentCloses.Take(1)
-		c.cancel(errSilent)
-	case count == overdueCheckCount && c.id.isBulk:
-		c.driver.Post(func() { c.driver.sendLargePacket(c.id.peer) })
-	}
-}
-
-// countCheck increments counter unless it is zero, and returns its previous value.
-func countCheck(counter *atomic.Int32) int32 {
-	if count := counter.Load(); count > 0 && counter.CompareAndSwap(count, count+1) {
-		return count
-	}
-	return 0
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // refreshWait is how long a dial waits for a lookup if it can use the previous result instead.
@@ -52,7 +54,7 @@ func (r *hostResolver) resolveHost(ctx context.Context, resolver *net.Resolver, 
 func (d *Driver) dialHost(ctx context.Context, host, port string, timeout time.Duration) (net.Conn, error) {
 	addresses, failures := d.hosts.resolveHost(ctx, d.options.Resolver, host)
 	for _, address := range addresses {
-		tcp, err := (&net.Dialer{Timeout: max(timeout, 2*d.getBackoffLimit())}).DialContext(ctx, "tcp", net.JoinHostPort(address, port))
+		tcp, err := poller.NewDialer(max(timeout, 2*d.getBackoffLimit())).DialContext(ctx, "tcp", net.JoinHostPort(address, port))
 		if err == nil {
 			return tcp, nil
 		}

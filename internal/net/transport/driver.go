@@ -18,6 +18,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,7 +91,9 @@ type Driver struct {
 	redialCount atomic.Int32
 	hosts       hostResolver
 	mailbox     *mailbox
-	receiver    *receiver
+	// handshakeCPUs has an element for each handshake that is computing.
+	handshakeCPUs chan struct{}
+	receiver      *receiver
 	// backlogSize is the sum of the connections' queueSize.
 	backlogSize atomic.Int64
 
@@ -119,7 +122,8 @@ func New(options Options) *Driver {
 	d := &Driver{
 		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), mailbox: newMailbox(options.QueueSize),
 		wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), jobs: make(chan job),
-		connections: map[*connection]struct{}{}, links: map[linkID]*link{},
+		handshakeCPUs: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		connections:   map[*connection]struct{}{}, links: map[linkID]*link{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.wake <- struct{}{}
@@ -208,13 +212,11 @@ func (d *Driver) postCallback(callback func(), isUrgent bool) {
 func (d *Driver) RunAfterBatch(work func()) { d.followingWork = work }
 
 // finishReading follows a reader's call of the mailbox, which returned isOwner.
-func (d *Driver) finishReading(isOwner bool, state *throttle) {
-	state.startTime.Store(int64(d.GetTime()))
+func (d *Driver) finishReading(isOwner bool) {
 	if isOwner {
 		d.runBatch()
 	}
 	d.mailbox.waitForSpace()
-	state.startTime.Store(0)
 }
 
 // runBatch processes the mailbox once. The caller owns the loop, and no longer does afterwards.

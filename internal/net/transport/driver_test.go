@@ -176,7 +176,7 @@ func TestBlockedLoopIsNotDisconnected(t *testing.T) {
 	client.requireEcho(t, 2)
 	server.runOnLoop(func() {
 		client.Post(func() { client.Loop.Notify(2, &echoMessage{}) })
-		time.Sleep((maxSilentCheckCount + 2) * checkInterval)
+		time.Sleep(stallTimeout + 2*checkInterval)
 	})
 	client.requireEcho(t, 2)
 	require.Zero(t, client.Statistics.DisconnectCount.Load()+server.Statistics.DisconnectCount.Load())

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	handshakeTimeout     = 5 * time.Second
+	// handshakeTimeout is that of a peer whose kernel answers. A retry would only add work to a peer that lacks CPU time.
+	handshakeTimeout     = maxSilentCheckCount * checkInterval
 	defaultMaxHandshakes = 1024
 
 	// A hello is helloMagic, its minVersion (2 bytes), the body's length (2 bytes) and the body.
@@ -118,9 +119,10 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	} else if options.ServerTLS != nil {
 		c.stream = tls.Client(c.socket, options.GetClientTLS(host))
 	}
-	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := c.socket.startHandshake(c.driver.handshakeCPUs); err != nil {
 		return err
 	}
+	defer c.socket.releaseCPU()
 	var received hello
 	var readErr error
 	if c.isInbound {
@@ -149,15 +151,14 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	if err := local.checkPeer(received); err != nil {
 		return err
 	}
-	c.socket.isBuffering = true
-	if c.id.isBulk {
-		return tcp.SetDeadline(time.Time{})
+	if err := c.socket.finishHandshake(); err != nil || c.id.isBulk {
+		return err
 	}
 	if c.polled, err = newPolledConn(tcp); err != nil {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { _ = c.polled.Close() })
-	c.socket.Conn, c.socket.useDescriptor, c.throttle = c.polled, c.polled.useDescriptor, &c.driver.receiver.throttle
+	c.socket.Conn, c.socket.useDescriptor = c.polled, c.polled.useDescriptor
 	return nil
 }
 

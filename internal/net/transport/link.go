@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -47,7 +49,7 @@ type link struct {
 	// dialBackoff is zero unless the last connection or dial has failed, at closeTime.
 	dialBackoff, closeTime time.Duration
 	isFailing              bool // the last failure has been logged
-	// isBypassed is set on a bulk link from a failed dial to a connected peer until the next connection or disconnect.
+	// isBypassed is set on a bulk link from a failed connection or dial to a connected peer until the next connection or disconnect.
 	isBypassed bool
 	// retiredEnd is nil, or is closed at the end of the last connection on which this node has sent a closeNotice.
 	retiredEnd <-chan struct{}
@@ -282,9 +284,18 @@ func (d *Driver) handleClosed(c *connection, cause error) {
 		return // The dial had no messages.
 	}
 	if bulk := d.links[linkID{c.id.peer, true}]; bulk != nil {
-		hasDialFailed := l == bulk && c.establishTime == 0 && len(l.connections) == 0
-		bulk.isBypassed = (bulk.isBypassed || hasDialFailed) && d.isConnected(c.id.peer)
+		bulk.isBypassed = (bulk.isBypassed || (l == bulk && len(l.connections) == 0)) && d.isConnected(c.id.peer)
 	}
 	d.Statistics.DisconnectCount.Add(1)
-	d.Loop.DeliverDisconnect(c.id.peer)
+	d.Loop.DeliverDisconnectWithCause(c.id.peer, c.classifyError(cause))
+}
+
+func (c *connection) classifyError(err error) eventloop.DisconnectCause {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return eventloop.ConnectionRefused
+	case c.establishTime == 0 || errors.Is(err, io.EOF):
+		return eventloop.ConnectionEnded
+	}
+	return eventloop.ConnectionLost
 }

@@ -26,8 +26,7 @@ type receiver struct {
 	sockets *poller.Poller
 	waiter  *poller.ThreadWaiter
 	// wake is waiter.Wake.
-	wake     func()
-	throttle throttle
+	wake func()
 
 	// mutex guards the fields of this group.
 	mutex                    sync.Mutex
@@ -167,5 +166,5 @@ func (r *receiver) submitEvents() {
 	}
 	clear(r.events)
 	r.events, r.size = r.events[:0], 0
-	d.finishReading(isOwner, &r.throttle)
+	d.finishReading(isOwner)
 }

@@ -6,10 +6,18 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/net/handshake"
 	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
+
+// keepAlivePeriod is the idle time before TCP checks whether the peer still exists. handshakeKeepAlivePeriod replaces it during
+// the handshake, in which one end may have nothing to retransmit.
+const keepAlivePeriod, handshakeKeepAlivePeriod = 5 * time.Minute, time.Second
+
+// keepAliveInterval is the longest time between two of those checks.
+const keepAliveInterval = 15 * time.Second
 
 // socket adds a send buffer and a non-blocking write to a TCP connection. Under TLS, the buffer
 // also gathers all records of a batch into one write. tryFlush and flush allow one caller at a
@@ -18,8 +26,13 @@ type socket struct {
 	net.Conn
 	// useDescriptor is syscall.RawConn.Control.
 	useDescriptor func(use func(descriptor uintptr)) error
+	// tcp is nil for another kind of connection. Only the handshake uses it.
+	tcp *net.TCPConn
 	// isBuffering is false during the handshake, when Write blocks as usual.
 	isBuffering bool
+	// handshakeCPUs is nil after the handshake. That holds one element of it, except while it reads or writes.
+	handshakeCPUs chan struct{}
+	hasCPU        bool
 
 	mutex  sync.Mutex
 	buffer []byte
@@ -34,21 +47,65 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	if limited, isLimited := tcp.(*handshake.Conn); isLimited {
 		unwrapped = limited.Conn
 	}
-	if connection, isTCP := unwrapped.(*net.TCPConn); isTCP {
-		if err := connection.SetKeepAlivePeriod(keepAlivePeriod); err != nil {
-			return nil, err
-		}
-	}
+	connection, _ := unwrapped.(*net.TCPConn)
 	raw, err := system.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	return &socket{Conn: tcp, useDescriptor: raw.Control}, nil
+	return &socket{Conn: tcp, tcp: connection, useDescriptor: raw.Control}, nil
+}
+
+// startHandshake waits for an element of cpus. The runtime runs goroutines in turn, so hundreds of handshakes
+// that compute at once would delay the loop for longer than an election timeout.
+func (s *socket) startHandshake(cpus chan struct{}) error {
+	err := s.setTimeouts(time.Now().Add(handshakeTimeout), handshakeKeepAlivePeriod, stallTimeout)
+	if s.handshakeCPUs = cpus; err == nil {
+		s.acquireCPU()
+	}
+	return err
+}
+
+// finishHandshake leaves the detection of failures to checkLiveness.
+func (s *socket) finishHandshake() error {
+	s.releaseCPU()
+	s.handshakeCPUs, s.isBuffering = nil, true
+	return s.setTimeouts(time.Time{}, keepAlivePeriod, 0)
+}
+
+func (s *socket) setTimeouts(deadline time.Time, idlePeriod, userTimeout time.Duration) (err error) {
+	if s.tcp != nil {
+		closeErr := s.useDescriptor(func(descriptor uintptr) { err = poller.SetUserTimeout(int(descriptor), userTimeout) })
+		err = errors.Join(closeErr, err, s.tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idlePeriod, Interval: min(idlePeriod, keepAliveInterval)}))
+	}
+	return errors.Join(err, s.SetDeadline(deadline))
+}
+
+func (s *socket) acquireCPU() {
+	s.handshakeCPUs <- struct{}{}
+	s.hasCPU = true
+}
+
+func (s *socket) releaseCPU() {
+	if s.hasCPU {
+		s.hasCPU = false
+		<-s.handshakeCPUs
+	}
+}
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.hasCPU {
+		s.releaseCPU()
+		defer s.acquireCPU()
+	}
+	return s.Conn.Read(buffer)
 }
 
 // Write appends data to the buffer.
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isBuffering {
+		s.releaseCPU()
+		defer s.acquireCPU()
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()

@@ -134,7 +134,7 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 	deliver := func() {
 		recipient := w.nodes[to]
 		if recipient == nil || recipient.isDown || recipient.isDetached {
-			from.Run(func() { from.Loop.DeliverDisconnect(to) })
+			from.Run(func() { from.Loop.DeliverDisconnectWithCause(to, eventloop.ConnectionRefused) })
 			return
 		}
 		var received wire.Envelope
