@@ -80,6 +80,8 @@ type Client struct {
 	viewChecksum    uint64
 	bootstrapper    bootstrapper
 	nextWarningTime time.Duration
+	// discoveryDelayStart is the time of the last answered heartbeat or attempt of discoverCoordinators.
+	discoveryDelayStart time.Duration
 
 	lastRequestID domain.RequestID
 	// leaderHint is the node that answered last as the leader, or zero.

@@ -31,6 +31,28 @@ func TestNodeRejoinsAfterAllCoordinatorsWereReplaced(t *testing.T) {
 	require.Positive(t, c.allocateRevision(storage, 1))
 }
 
+func TestSilentCoordinatorsCauseFewQuestionsInALargeCluster(t *testing.T) {
+	const firstOtherID, otherNodeCount = 100, 300
+	c := newTestCluster(t, 1)
+	gateway := c.startCluster()
+	for id := range domain.NodeID(otherNodeCount) {
+		gateway.client.options.OtherNodes = append(gateway.client.options.OtherNodes, firstOtherID+id)
+	}
+	questionCount := 0
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		if from == gateway.Loop.ID && to >= firstOtherID {
+			questionCount++
+			require.False(t, gateway.Loop.HasPeer(to), "the prober would measure the link")
+		}
+		return from != gateway.Loop.ID
+	}
+	c.RunFor(maxDiscoveryDelay * 2 / 3)
+	require.Zero(t, questionCount)
+	c.RunFor(maxDiscoveryDelay)
+	require.Positive(t, questionCount)
+	require.LessOrEqual(t, questionCount, discoveryFanout)
+}
+
 func TestFollowerForwardsCallsOfNodeThatCannotReachLeader(t *testing.T) {
 	c := newTestCluster(t, 1)
 	gateway := c.startCluster()

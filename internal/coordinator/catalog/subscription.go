@@ -82,7 +82,7 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 			c.discoverCoordinators()
 			continue
 		}
-		if c.firstLeaderVersion == 0 {
+		if c.discoveryDelayStart = c.loop.GetTime(); c.firstLeaderVersion == 0 {
 			c.firstLeaderVersion = reply.Version
 			c.changed.Broadcast()
 		}
