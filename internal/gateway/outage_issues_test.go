@@ -10,7 +10,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
@@ -76,7 +75,7 @@ func TestGatewayWithoutAWriteHoldsFewListsOfAStalledShard(t *testing.T) {
 	require.NoError(t, checkListLimit(t, coordinatorID))
 }
 
-func TestKnownIssuePointReadsThroughRelaysTakeASecond(t *testing.T) {
+func TestPointReadsTakeTheRelayedPath(t *testing.T) {
 	checkReadLatency := func(areFollowersReachable bool) error {
 		c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(2).Start+"a"
 		c.write(key, wire.MutationPut)
@@ -97,5 +96,5 @@ func TestKnownIssuePointReadsThroughRelaysTakeASecond(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkReadLatency(true))
-	knownissue.ExpectFailure(t, checkReadLatency(false), "reads took at least 1.0 s")
+	require.NoError(t, checkReadLatency(false))
 }

@@ -14,9 +14,9 @@ import (
 // readResponder answers one wire.ReplicaReadRequest. It needs no leader: the gateway decides whether a replica read is
 // current, from the closed revision at which it was read.
 type readResponder struct {
-	loop  *eventloop.Loop
-	node  domain.NodeID
-	reply wire.ReplicaReadReply
+	loop   *eventloop.Loop
+	caller eventloop.Caller
+	reply  wire.ReplicaReadReply
 	// triggerReply sends the answers that have been added since the last reply.
 	triggerReply func()
 	// missCount is the number of keys that are being read from the database. They share one reply.
@@ -34,7 +34,7 @@ func (s *Service) handleReplicaReadRequest(caller eventloop.Caller, request *wir
 		c = &readResponder{loop: s.loop}
 		c.triggerReply = s.loop.NewTrigger(c.sendReply)
 	}
-	c.node, c.reply.ReplicaReadHeader, c.reply.IsCold = caller.Node, request.ReplicaReadHeader, !s.IsWarm() || s.isCatchingUp
+	c.caller, c.reply.ReplicaReadHeader, c.reply.IsCold = caller, request.ReplicaReadHeader, !s.IsWarm() || s.isCatchingUp
 	c.reply.Reads = slices.Grow(c.reply.Reads, min(len(request.Keys), maxReadsPerReply))
 	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {
@@ -150,7 +150,7 @@ func (c *readResponder) scheduleReply() {
 }
 
 func (c *readResponder) sendReply() {
-	c.loop.Notify(c.node, &c.reply)
+	c.loop.NotifyCaller(c.caller, &c.reply)
 	clear(c.reply.Reads)
 	c.reply.Reads = c.reply.Reads[:0]
 }

@@ -104,12 +104,14 @@ func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.ReplicaRead
 			node.isAwaited, node.awaitedTime = true, request.SendTime
 		}
 	}
-	s.loop.Notify(id, request)
+	s.loop.NotifyOverPath(id, request)
 }
 
-func (s *sourceSelector) recordLatency(id domain.NodeID, latency time.Duration, isCold bool) {
-	peer, node, now := s.loop.GetPeer(id), s.getNode(id), s.loop.GetTime()
-	peer.Direct.RecordReply(latency)
+func (s *sourceSelector) recordLatency(sender eventloop.Caller, latency time.Duration, isCold bool) {
+	peer, node, now := s.loop.GetPeer(sender.Node), s.getNode(sender.Node), s.loop.GetTime()
+	if sender.IsRelayed() == peer.IsRelayed { // Releases up to v0.6.0 answer a relayed request directly.
+		peer.GetPath().RecordReply(latency)
+	}
 	if peer.ColdUntil = 0; isCold {
 		peer.ColdUntil = now + coldLifetime
 	}
