@@ -7,11 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
-func TestKnownIssueRestartsStopSmallRequestsIfAllLinksLoseJumboFrames(t *testing.T) {
-	var violation error
+func TestSmallRequestsSurviveRestartsIfAllLinksLoseJumboFrames(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		defer c.dropLargeMessages(c.machines, 8500)()
 		defer c.startWrites(task, c.gateways[:1], 100).timer.Stop()
@@ -19,14 +17,15 @@ func TestKnownIssueRestartsStopSmallRequestsIfAllLinksLoseJumboFrames(t *testing
 		assert.NoError(t, c.checkHealthyShard(task))
 		for _, m := range c.storageNodes {
 			c.killProcess(m)
-			c.restartMachines(m)
+			// A process that dies with unread input resets its connections, and its port then refuses new ones.
 			for _, peer := range excludeMachines(c.machines, m) {
 				deliverDisconnect(c.simulation, peer, m)
 			}
+			task.Sleep(500 * time.Millisecond)
+			c.restartMachines(m)
 			task.Sleep(4 * time.Second)
 		}
 		task.Sleep(recoveryTimeout)
-		violation = c.checkHealthyShard(task)
+		assert.NoError(t, c.checkHealthyShard(task))
 	})
-	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
 }

@@ -80,6 +80,28 @@ func TestPausesOfAStorageNodeBesideADeadShardCauseNoWithdrawal(t *testing.T) {
 	assert.Zero(t, result.Counts[countWithdrawals])
 }
 
+func TestGatewaysWithUnequalShortPausesAllKeepTheirClients(t *testing.T) {
+	result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+		for index, m := range c.gateways {
+			defer startPauses(task, m, time.Duration(60+40*index)*time.Millisecond).Stop()
+		}
+		task.Sleep(time.Minute)
+	})
+	assert.Zero(t, result.Counts[countWithdrawals])
+}
+
+func TestBusyGatewaysTakeTheClientsOfOneWithLongPauses(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		for _, m := range c.gateways[1:] {
+			defer startPauses(task, m, 50*time.Millisecond).Stop()
+		}
+		task.Sleep(recoveryTimeout)
+		defer startPauses(task, c.gateways[0], 600*time.Millisecond).Stop()
+		task.Sleep(recoveryTimeout)
+		assert.True(t, isWithdrawn(c.gateways[0]))
+	})
+}
+
 func TestSlowGatewayWithdrawsInTimeBesideADeadShard(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second, 2500 * time.Millisecond} {
 		result := runWithDeadShard(t, func(c topology, task *eventloop.Task, _ *machine) {
@@ -159,7 +181,8 @@ func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T
 func (c topology) dropLargeMessages(targetNodes []*machine, maxBytes int) (undo func()) {
 	c.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		isAffected := slices.ContainsFunc(targetNodes, func(m *machine) bool { return m.ID == from || m.ID == to })
-		if isAffected && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > maxBytes {
+		// A machine without a process refuses the dial, before the message is sent.
+		if isAffected && c.getMachine(to).process != nil && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > maxBytes {
 			sender, recipient := c.getMachine(from), c.getMachine(to)
 			unblock := c.network.blockLinks([]*machine{sender}, []*machine{recipient})
 			c.world.Schedule(4*time.Second, func() {
@@ -257,7 +280,7 @@ func startPauses(task *eventloop.Task, m *machine, pause time.Duration) *eventlo
 }
 
 func TestThrottledGatewayWithdrawsOnce(t *testing.T) {
-	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, pause := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
 		result := runOnTopology(t, func(c topology, task *eventloop.Task) {
 			throttled := c.gateways[0]
 			pauses := startPauses(task, throttled, pause)
