@@ -322,3 +322,13 @@ These follow [the change of mechanism](reported-stalls.md). No other model has c
 | `TestPageReadsItsPartsConcurrently` | A former expected failure. Stricter: it requires at most 20 round trips, where the issue was 400, and adds larger parts and a pinned page. |
 | `TestRangeDeletionsOfFifteenSecondsStarveNoList`, `TestRangeDeletionsOfSeveralTypesStarveNoList` | Former expected failures, with the same workloads, on three seeds instead of one. |
 | `TestBackgroundWorkCostsNoFurtherSnapshot` | It replaces `TestKnownIssueUndelayedEntriesCostAFurtherSnapshot`, with the same load and limit. Its entries stood for those of moves, and now ask `ShouldDelayBackgroundWork` as those do. The tests of `replica/repeated_snapshot_test.go` check each real proposer. |
+
+## The closing of connections
+
+| Test | Verdict |
+|---|---|
+| `TestFewOfManySilentConnectionsCloseBeforeTheForcedClose`, `TestSilentBulkLinkCausesALargePacketOnTheOtherLink` | Silence alone no longer has those effects. Their successors, with `Stalled` in the name, make the same checks on connections that lose their packets. |
+| `TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements` | Its peer is silent for 3 s instead of 2. |
+| `TestKnownIssueRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` | Now a plain test. Each node stays down for 0.5 s instead of no time, and `dropLargeMessages` lets a machine without a process refuse a large message, as a real one does. |
+| `TestKnownIssueGatewayWithShortPausesKeepsItsClients` | Its pauses are a case of `TestThrottledGatewayWithdrawsOnce`, which also requires a single withdrawal and the return. |
+| `TestKnownIssueBulkMessageIsLostAfterAFirewallSilencesItsConnection` | Now a plain test, without the failed dial that started the peer's bypass. |

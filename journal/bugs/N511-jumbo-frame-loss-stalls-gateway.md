@@ -8,5 +8,5 @@
 - **Wrong first:** the empty frames awaited an acknowledgement, which no peer sends, so an idle connection closed 4 s later. A model reviewer found that; `TestLargePacketAwaitsNoAcknowledgement` shows it.
 - **Cost:** by calculation, a node that has lost many connections sends up to 360 KiB/s of pings instead of 80 KiB/s, surveys aside. A bulk link with a round trip above 0.4 s can cause 9 KiB of padding every 2 s.
   Packets above 9 KiB are not covered.
-- **Tests:** `TestGatewayThatLosesJumboFramesStaysWithdrawn` (simulation) and `TestSilentBulkLinkCausesALargePacketOnTheOtherLink` (transport).
+- **Tests:** `TestGatewayThatLosesJumboFramesStaysWithdrawn` (simulation) and `TestStalledBulkLinkCausesALargePacketOnTheOtherLink` (transport).
   Scripts: `promise-record/jumbo-frame-loss-stalls-gateway.py` and `jumbo-frame-loss-blocks-move.py`.

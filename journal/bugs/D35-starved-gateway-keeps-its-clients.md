@@ -1,0 +1,12 @@
+# D35: a gateway that is starved of CPU time keeps its clients
+
+**Found by** two [runs on separate machines](../full-size-runs.md), which failed 1.6M and 3.8M requests. **State:** fixed for clients that list several gateways.
+
+- **The original runs** had generators with one endpoint. Their gateway did shed its clients, repeatedly, and they had nowhere to go. P8 does not cover such a client.
+- **How it showed with three endpoints:** beside 15 busy loops, a gateway never withdrew, and a third of all requests took up to 13 s.
+- **Cause:** a gateway counted only ticks that were over 100 ms late. A scheduler withholds the CPU in shorter slices.
+- **Fix:** it withdraws at a mean lateness of 25 ms that its own CPU time does not explain, and stays out until a probe gets more CPU time.
+  [cpu-shortage.md](../cpu-shortage.md) has the options and the measurements.
+- **Cost:** the withdrawal fails the gateway's open writes. A client that lists only this gateway is refused for as long as it is starved, where it was served slowly.
+- **Tests:** `TestThrottledGatewayWithdrawsOnce` and its control `TestGatewaysWithUnequalShortPausesAllKeepTheirClients` (simulation), `starvation_test.go` (health),
+  and `scripts/check_cpu_shortage.py starved-gateway` and `starved-gateways`.

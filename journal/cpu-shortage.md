@@ -1,0 +1,53 @@
+# A lack of CPU time
+
+## Problem
+
+A starved gateway kept its clients ([D35](bugs/D35-starved-gateway-keeps-its-clients.md)), and a starved cluster spent its remaining CPU time on
+reconnecting ([D38](bugs/D38-cpu-shortage-closes-connections.md)). `scripts/check_cpu_shortage.py` shows both on five CPUs of a shared VM, with TLS and every answer checked.
+Each row is one run, and none had a wrong answer.
+
+## Connections
+
+`starved-cluster --fault-seconds 20 --read-rate 3000`: 102 nodes and 15 busy loops share one CPU for 20 s. The changes are cumulative.
+
+| Build | Closed connections | Handshakes | Elections | Route changes | Withdrawals | Failed requests | Normal again after the fault, s |
+|---|---|---|---|---|---|---|---|
+| 91f6ae7a | 228 | 3,961 | 23 | 172 | 6 | 2,815 | 10 |
+| Closes on the kernel's evidence, and bounded handshakes | 31 | 4,094 | 22 | 1,322 | 2 | 3,176 | 10 |
+| The kernel times dials, discovery is rare, and gateways measure their lateness | 0 | 473 | 9 | 186 | 0 | 1,992 | 5 |
+
+**The first guess was wrong:** closed connections did not cause the handshakes. The route changes between storage nodes that share no shard led to their source,
+the search for replaced coordinators (N790).
+
+| Option for closing | Verdict |
+|---|---|
+| `TCP_USER_TIMEOUT` | Used for dials and handshakes. On an established connection it would also fire for a starved reader's closed window, and would lose the limit on closes that [a congested link](congestion.md) needs. |
+| `TCP_INFO`, once a second | Chosen. Retransmissions without progress show a failed network, in either direction. It costs two system calls a second for each connection. |
+| Never close a silent connection | Rejected. A proxy acknowledges packets that it cannot deliver, so only silence shows that fault. The limit is the former one for congested links, 16 s. |
+| Delete the acknowledgement frames | Not done. v0.6.0 closes a connection without them, and the limit of 16 s needs them. |
+| Delete `sendLargePacket` | Not done. Only the sender of a page knows that it is lost, and the gateway must withdraw. It now follows a stall instead of a silence. |
+| A limit on open handshakes | Rejected: silent peers would hold its slots. A handshake holds a slot only while it computes. |
+
+## Gateways
+
+`starved-gateway`: one of three gateways shares a CPU with busy loops for 30 s, under 35,000 requests/s.
+
+| Build | Busy loops | Withdrawals | Read p99 from 5 s into the fault, ms | Failed requests |
+|---|---|---|---|---|
+| 91f6ae7a | 15 | 0 | 4,200, rising to 12,000 | 0 |
+| With the detector | 15 | 1, until the fault's end | 18 to 33 | 92 writes, at the withdrawal |
+| With the detector | 6 | 0 | 87 to 230 | 0 |
+| With the detector, all three gateways starved | 15 | 0 | 4,100, rising to 13,000 | 135,000 |
+
+| Option | Verdict |
+|---|---|
+| A lower threshold on the lateness of ticks | An overloaded gateway is late too, and would pass its load on. A fixed period also stays in phase with a CPU quota. |
+| The kernel's wait times in `schedstat` | They omit the time that a hypervisor withholds, and a stopped process. |
+| Lateness in samples with less than 0.7 CPUs of use | Chosen. A gateway that is starved and still uses a whole CPU is covered only by the older rule, from 100 ms. |
+| Return when the lateness ends | A gateway without clients is rarely late, so it would return and withdraw in turn. It computes for 0.2 s in each 1.2 s instead, for at most five minutes. |
+
+Only the chosen options were built.
+
+## Not done
+
+Feeds, lists and the shard client still have their own rules of silence, on elapsed time. None of them closes a connection.
