@@ -53,6 +53,9 @@ import (
 // maintenanceInterval is the period of feed timeouts and buffer trimming.
 const maintenanceInterval = 250 * time.Millisecond
 
+// maxVisitsPerStep bounds the topics that are merged or closed, and the watchers that are ended, before the loop runs again.
+const maxVisitsPerStep = 4096
+
 // ShardClient is the part of shardclient.Client that watches use.
 type ShardClient interface {
 	ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span)
@@ -166,6 +169,7 @@ type Hub struct {
 
 	changedTopics []*topic
 	scheduleMerge func()
+	mergeTimer    *eventloop.Timer
 	// extraCopyCount is the part of maxExtraCopyCount that the feeds have used since the last merge.
 	extraCopyCount         int
 	urgentReads, bulkReads *readScheduler
@@ -290,7 +294,10 @@ func (h *Hub) handleState(state *cluster.State) {
 }
 
 func (h *Hub) markChanged(t *topic) {
-	if t.endIdleState(); !t.isChanged {
+	if t.isIdle && (!t.isCurrent() || t.GetSize() > 0) {
+		t.endIdleState()
+	}
+	if !t.isChanged {
 		t.isChanged = true
 		h.changedTopics = append(h.changedTopics, t)
 		h.scheduleMerge()
@@ -298,7 +305,8 @@ func (h *Hub) markChanged(t *topic) {
 }
 
 func (h *Hub) mergeChangedTopics() {
-	for index := 0; index < len(h.changedTopics); index++ {
+	index := 0
+	for ; index < min(len(h.changedTopics), maxVisitsPerStep); index++ {
 		t := h.changedTopics[index]
 		t.isChanged = false
 		if t.mergeEvents(); t.isIndexedReplay() {
@@ -311,8 +319,11 @@ func (h *Hub) mergeChangedTopics() {
 			h.orderReplays()
 		}
 	}
-	clear(h.changedTopics)
-	h.changedTopics, h.extraCopyCount = h.changedTopics[:0], 0
+	if h.changedTopics = slices.Delete(h.changedTopics, 0, index); len(h.changedTopics) == 0 {
+		h.extraCopyCount = 0
+	} else if !h.mergeTimer.IsPending() {
+		h.mergeTimer = h.loop.RunAfter(time.Microsecond, h.scheduleMerge)
+	}
 	h.evictLargestTopics()
 }
 

@@ -3,10 +3,7 @@ package watch
 import "time"
 
 // A gateway can have a topic for each of 200,000 watches, nearly all of them idle: current, without events, and the only one
-// of their span. Maintenance skips those. markChanged and a new sibling end that state.
-
-// maxIdleClosesPerRun bounds the idle topics that one maintenance run closes, besides one for each topic that has opened.
-const maxIdleClosesPerRun = 4096
+// of their span. Maintenance skips those. An event, a gap or a new sibling ends that state.
 
 func (h *Hub) listActiveTopics() (active []*topic) {
 	for _, t := range h.topics {
@@ -31,9 +28,9 @@ func (t *topic) endIdleState() {
 	}
 }
 
-// activateUnusedTopics lets closeUnusedTopics find idle topics without watchers.
+// activateUnusedTopics lets closeUnusedTopics find idle topics without watchers. It keeps pace with those that open.
 func (h *Hub) activateUnusedTopics() {
-	remainingCount := maxIdleClosesPerRun + h.openedTopicCount
+	remainingCount := maxVisitsPerStep + h.openedTopicCount
 	for _, t := range h.topics {
 		if t.isIdle && len(t.watchers) == 0 && remainingCount > 0 {
 			t.endIdleState()

@@ -12,6 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
@@ -68,7 +70,7 @@ func TestPacedWatchersDecodeTheLastEventOnce(t *testing.T) {
 }
 
 func TestMaintenanceSkipsIdleTopicsAndClosesThemInSteps(t *testing.T) {
-	const watchCount = 2*maxIdleClosesPerRun + 1
+	const watchCount = 2*maxVisitsPerStep + 1
 	m := newModel(t, 1, Options{})
 	m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
 	c, padding := m.openClient(), strings.Repeat("k", 4000) // Long keys widen the feed, which keeps the model fast.
@@ -84,9 +86,44 @@ func TestMaintenanceSkipsIdleTopicsAndClosesThemInSteps(t *testing.T) {
 	m.RunFor(4 * logRetention)
 	require.Empty(t, m.hub.listActiveTopics())
 	require.Equal(t, 1, c.watches[7].eventCount)
-	m.gateway.Run(c.stream.Close)
-	for _, remainingCount := range []int{maxIdleClosesPerRun + 1, 1, 0} {
+	m.commit(false, getNamespacePrefix(2)+"k")
+	m.gateway.Run(func() {
+		for _, w := range c.stream.watchers {
+			w.awaitProgress(m.revision)
+		}
+		m.hub.mergeChangedTopics()
+		require.Len(t, m.hub.changedTopics, watchCount-maxVisitsPerStep)
+		require.Empty(t, m.hub.listActiveTopics(), "topics that only report progress")
+	})
+	m.RunFor(time.Second)
+	require.Equal(t, m.revision, c.stream.watchers[watchCount-1].lastSentRevision)
+	m.gateway.Run(func() {
+		c.stream.Close()
+		require.Equal(t, watchCount-maxVisitsPerStep, m.hub.statistics.Watches)
+	})
+	for _, remainingCount := range []int{maxVisitsPerStep + 1, 1, 0} {
 		m.RunFor(maintenanceInterval)
 		require.Len(t, m.hub.topics, remainingCount)
 	}
+	require.Zero(t, m.hub.unread.GetUsed()+m.hub.watchMemory.total.GetUsed())
+}
+
+func TestKnownIssueEventReachesAllItsWatchersInOneStep(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	for range 2 * maxVisitsPerStep {
+		c.create(Request{Span: getNamespaceSpan(1)})
+	}
+	m.RunFor(time.Second)
+	var violation error
+	sink := c.stream.sink
+	c.stream.sink = func(responses []etcdwire.WatchResponse, size int64) {
+		if sink(responses, size); len(responses) > maxVisitsPerStep {
+			violation = fmt.Errorf("one step has served %d watchers", len(responses))
+		}
+	}
+	m.putValues(1, 1, 1)
+	m.RunFor(time.Second)
+	c.requireComplete()
+	knownissue.ExpectFailure(t, violation, "one step has served")
 }

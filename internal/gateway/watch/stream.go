@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"fmt"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -172,14 +173,24 @@ func (s *Stream) Close() {
 		return
 	}
 	s.isClosed = true
-	for len(s.watchers) > 0 {
+	s.createFetch.Cancel()
+	s.progress.fetch.Cancel()
+	s.commands = nil
+	s.endWatchers()
+}
+
+// endWatchers completes Close, in several steps if there are many.
+func (s *Stream) endWatchers() {
+	for range min(len(s.watchers), maxVisitsPerStep) {
 		s.watchers[0].end()
+	}
+	if len(s.watchers) > 0 {
+		s.hub.loop.RunAfter(time.Microsecond, s.endWatchers)
+		return
 	}
 	s.releaseResponses(s.window.unread.GetUsed())
 	s.window.retryTimer.Stop()
-	s.createFetch.Cancel()
-	s.progress.fetch.Cancel()
-	s.output, s.commands = nil, nil
+	s.output = nil
 	s.hub.streams.Remove(s.element)
 	s.hub.scheduleMemoryGrants()
 }
@@ -273,7 +284,7 @@ func (s *Stream) send(response etcdwire.WatchResponse, size int64) {
 }
 
 func (s *Stream) flush() {
-	if output, size := s.output, s.outputBytes; len(output) > 0 {
+	if output, size := s.output, s.outputBytes; len(output) > 0 && !s.isClosed {
 		s.output, s.outputBytes = nil, 0
 		s.sink(output, size)
 	}
