@@ -293,7 +293,8 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 | Test | Verdict |
 |---|---|
 | `TestConnectionsThatStopInsideAFrameAreClosedAboveTheLimit`, `TestKnownIssueTricklingFramesExceedTheirLimit` | Their sweep is gone. `TestPartialFramesNeverExceedTheirLimit` checks the limit after every read, and that a connection which completes frames stays open. A saturated worker reads nothing, so it closes nothing. |
-| `TestIncompleteHandshakesKeepOutNoClient`, `TestReadersThatStallTogetherLeaveMemoryForAnotherConnection` | Former expected failures, with further checks. |
+| `TestIncompleteHandshakesKeepOutNoClient`, `TestFloodFromThousandsOfConnectionsLeavesOneCallToAnother`, `TestReadersThatStallTogetherLeaveMemoryForAnotherConnection` | Former expected failures, with further checks. |
+| `TestAttributeCacheReturnsOnlyIntactAttributesOfTheSameValue`, `TestHintedWatchesReceiveExactlyTheirEvents` | The first has moved with its cache to `attributecache`, with the same checks. The second has ten more seeds. |
 | `TestFeedsOfManyGatewaysStayWithinTheMemoryLimit` | A former expected failure, with the same feeds and a lower limit. Its requests now have the field of format 7. |
 
 ## The refusal of an overload

@@ -37,7 +37,7 @@ func (f *Frontend) findFlow(origin *callOrigin) flowID {
 	}
 	pool := shard<<8 | uint64(origin.kind)
 	group := maphash.Comparable(flowSeed, [...]uint64{pool, origin.connection, maphash.String(flowSeed, scope.Type)})
-	return flowID{pool: pool, group: group, flow: maphash.Comparable(flowSeed, [...]uint64{group, maphash.String(flowSeed, name)})}
+	return flowID{pool: pool, group: group, flow: maphash.Comparable(flowSeed, [...]uint64{group, maphash.String(flowSeed, name)}), connection: origin.connection}
 }
 
 // admitEarly admits a point call on the worker while the gateway has a backlog, so that a refused one is

@@ -9,11 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // No group is light if the mean of its pool's groups is below lightGroupDivisor calls.
-func TestKnownIssueFloodFromThousandsOfConnectionsFillsPool(t *testing.T) {
+func TestFloodFromThousandsOfConnectionsLeavesOneCallToAnother(t *testing.T) {
 	checkOtherConnection := func(connectionCount int) (violation error) {
 		const callCount = 20_000
 		f := startFixture(t, Options{Memory: flowcontrol.NewBudget(callCount * callOverheadBytes)})
@@ -34,9 +33,10 @@ func TestKnownIssueFloodFromThousandsOfConnectionsFillsPool(t *testing.T) {
 			for index := range charges {
 				f.pending.release(&charges[index])
 			}
+			assert.Empty(t, f.pending.reservedBytes)
 		})
 		return violation
 	}
 	require.NoError(t, checkOtherConnection(10))
-	knownissue.ExpectFailure(t, checkOtherConnection(5000), "was refused")
+	require.NoError(t, checkOtherConnection(5000))
 }

@@ -136,7 +136,8 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
 	f.pending.shared, f.pending.usedBytes, f.pending.uploadBytes = options.Memory, map[uint64]int64{}, map[uploadKey]int64{}
-	f.pending.groupCounts = map[uint64]int64{}
+	f.pending.groupCounts, f.pending.reservedBytes = map[uint64]int64{}, map[uint64]int64{}
+	f.pending.maxReservedCount = cmp.Or(options.MaxConnections, grpcserver.DefaultMaxConnections)
 	f.pending.root = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)

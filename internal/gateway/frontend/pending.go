@@ -27,6 +27,9 @@ const (
 	// Calls are attributed to no pool while those without one hold less than 1/unattributedDivisor of the
 	// limit. That spares a gateway without a backlog the map operations.
 	unattributedDivisor = 32
+	// Beyond all quotas, a connection may have one call of up to maxReservedCost. No share can leave that much to each of
+	// thousands of connections. The reserve is additional to Options.Memory, so that it takes nothing from other pools.
+	maxReservedCost = 2 * callOverheadBytes
 )
 
 func getRequestCost(size int) int64 { return int64(callOverheadBytes + size) }
@@ -54,6 +57,8 @@ type flowID struct {
 	// flow identifies the group and the namespace. An API server sends the calls of all its
 	// users for one type on one connection, so the namespace stands for the user.
 	flow uint64
+	// connection is an ID, not a hash.
+	connection uint64
 }
 
 // pendingLimiter bounds the memory of unanswered calls. A call that has left its worker's callQueue counts until
@@ -71,6 +76,10 @@ type pendingLimiter struct {
 	mutex       sync.Mutex
 	usedBytes   map[uint64]int64
 	groupCounts map[uint64]int64
+	// reservedBytes, also under mutex, has the cost of each connection's reserved call. A call can outlast its
+	// connection, so maxReservedCount bounds their number.
+	reservedBytes    map[uint64]int64
+	maxReservedCount int
 
 	// The remaining fields belong to the loop. waiting holds the large requests that are still at their clients.
 	waiting          flowcontrol.FairQueue[flowID, *largeRequest]
@@ -85,6 +94,8 @@ type charge struct {
 	// key is the hash of the call's flow and key, or 0 if the call does not count for its key.
 	key  uint64
 	cost int64
+	// isReserved marks the reserved call of flow.connection.
+	isReserved bool
 }
 
 // getUnattributedHeadroom returns the cost of the further calls that need no flow.
@@ -92,7 +103,7 @@ func (l *pendingLimiter) getUnattributedHeadroom() int64 {
 	return l.root.GetLimit()/unattributedDivisor - l.root.GetUsed() + l.attributedBytes.Load()
 }
 
-// tryAcquire returns the zero value if cost exceeds the share of flow. The calls whose key already has one in
+// tryAcquire returns the zero value if cost exceeds the share of flow and the reserve of its connection. The calls whose key already has one in
 // flow form a second flow, so that a flood of few keys leaves memory for the other keys. While that flow is full,
 // the calls of a light key stay in flow. It is safe on any goroutine.
 func (l *pendingLimiter) tryAcquire(flow flowID, key string, cost int64) charge {
@@ -103,14 +114,24 @@ func (l *pendingLimiter) tryAcquire(flow flowID, key string, cost int64) charge 
 	requiredBytes := cost
 	if keyBytes := l.getUsedBytes(keyHash); keyBytes > 0 {
 		if repeated := (flowID{pool: flow.pool, group: flow.group, flow: ^flow.flow}); l.hasHeadroom(repeated, cost) {
-			return l.acquire(charge{repeated, keyHash, cost})
+			return l.acquire(charge{flow: repeated, key: keyHash, cost: cost})
 		}
 		requiredBytes = lightKeyDivisor * (keyBytes + cost)
 	}
 	if !l.hasHeadroom(flow, requiredBytes) && !l.isLightGroup(flow, cost) {
+		return l.tryAcquireReserve(flow, cost)
+	}
+	return l.acquire(charge{flow: flow, key: keyHash, cost: cost})
+}
+
+func (l *pendingLimiter) tryAcquireReserve(flow flowID, cost int64) charge {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if cost > maxReservedCost || l.reservedBytes[flow.connection] > 0 || len(l.reservedBytes) >= l.maxReservedCount {
 		return charge{}
 	}
-	return l.acquire(charge{flow, keyHash, cost})
+	l.reservedBytes[flow.connection] = cost
+	return charge{flow: flow, cost: cost, isReserved: true}
 }
 
 // hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release. A light
@@ -152,6 +173,12 @@ func (l *pendingLimiter) acquire(held charge) charge {
 }
 
 func (l *pendingLimiter) addUsage(held charge, cost int64) {
+	if held.isReserved {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		flowcontrol.AddUsage(l.reservedBytes, held.flow.connection, cost)
+		return
+	}
 	if l.root.Add(cost); held.flow == (flowID{}) {
 		return
 	}

@@ -62,6 +62,9 @@ type Handler interface {
 	StartQueuedCalls() (hasQueuedCalls bool)
 }
 
+// DefaultMaxConnections is the default of Options.MaxConnections.
+const DefaultMaxConnections = 50_000
+
 // Options configures a Server. A zero limit selects its default.
 type Options struct {
 	// NewHandler is called once for each worker.
@@ -82,7 +85,7 @@ type Options struct {
 	Logger *slog.Logger
 	// WorkerCount defaults to half of GOMAXPROCS, from 1 to 8.
 	WorkerCount int
-	// MaxConnections defaults to 50,000. A further connection replaces one that is in its handshake, or is closed at once.
+	// MaxConnections bounds the open connections. A further connection replaces one that is in its handshake, or is closed at once.
 	MaxConnections int
 	// MaxHandshakes bounds those between their first byte and their preface. It defaults to 1,024.
 	MaxHandshakes int
@@ -105,7 +108,7 @@ func (o *Options) setDefaults() {
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
-	o.MaxConnections = cmp.Or(o.MaxConnections, 50_000)
+	o.MaxConnections = cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	o.MaxHandshakes = cmp.Or(o.MaxHandshakes, 1024)
 	o.MaxStreamsPerConnection = cmp.Or(o.MaxStreamsPerConnection, 1<<16)
 	o.MaxStreams = cmp.Or(o.MaxStreams, 1_000_000)
