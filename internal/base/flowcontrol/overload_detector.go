@@ -22,7 +22,7 @@ const (
 	// overloadTimeout is the longest actual wait. It ends the backlog from before the overload, which a heavy flow
 	// would serve only at its share.
 	overloadTimeout = 600 * time.Millisecond
-	// A flow of at most maxLightFlowLength requests has no such timeout, and may expect to wait for maxBurstDuration.
+	// A flow of at most maxLightFlowLength requests may expect to wait for overloadTimeout, and ends after maxFlowWait.
 	maxLightFlowLength = 4
 	// An overload ends overloadLifetime after its start or its last refusal.
 	overloadLifetime = time.Second
@@ -34,13 +34,20 @@ type overloadDetector struct {
 	overloadEnd time.Duration
 	// persistentCount is the number of the last intervals with a persistent backlog and no overload.
 	persistentCount int
-	// serviceRate is in requests a second, and positive in an overload.
-	serviceRate float64
+	// serviceRate is the served requests a second, and groupRate the turns a second of a group that is never empty.
+	serviceRate, groupRate float64
 
 	// These fields describe the interval since intervalStart.
 	intervalStart, maxWait    time.Duration
 	arrivalCount, servedCount int
+	groupTurnCount            float64
 	hasRefused, wasEmpty      bool
+}
+
+// recordService accounts for a served request, which is 1/roundDivisor of a round over all groups.
+func (d *overloadDetector) recordService(roundDivisor int) {
+	d.servedCount++
+	d.groupTurnCount += 1 / float64(roundDivisor)
 }
 
 func (d *overloadDetector) recordRefusal(now time.Duration) {
@@ -56,9 +63,10 @@ func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int) {
 	}
 	if !d.wasEmpty {
 		d.serviceRate = (d.serviceRate + float64(d.servedCount)/elapsed.Seconds()) / 2
+		d.groupRate = (d.groupRate + d.groupTurnCount/elapsed.Seconds()) / 2
 	} else if d.hasRefused {
 		// The queue could have served more.
-		d.serviceRate *= 2
+		d.groupRate *= 2
 	}
 	minShare := smallBacklogShare
 	if queuedCount >= largeBacklogCount {
@@ -68,13 +76,8 @@ func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int) {
 		d.persistentCount = 0
 	}
 	if d.persistentCount >= persistentIntervalCount && queuedCount >= minOverloadCount &&
-		(d.exceedsWait(queuedCount, maxBurstDuration) || d.maxWait >= maxFlowWait) {
+		(float64(queuedCount) > d.serviceRate*maxBurstDuration.Seconds() || d.maxWait >= maxFlowWait) {
 		d.overloadEnd = now + overloadLifetime
 	}
-	*d = overloadDetector{overloadEnd: d.overloadEnd, persistentCount: d.persistentCount, serviceRate: d.serviceRate, intervalStart: now}
-}
-
-// exceedsWait reports whether requestCount requests take longer than wait to serve.
-func (d *overloadDetector) exceedsWait(requestCount int, wait time.Duration) bool {
-	return float64(requestCount) > d.serviceRate*wait.Seconds()
+	*d = overloadDetector{overloadEnd: d.overloadEnd, persistentCount: d.persistentCount, serviceRate: d.serviceRate, groupRate: d.groupRate, intervalStart: now}
 }

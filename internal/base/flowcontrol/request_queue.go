@@ -16,13 +16,20 @@ const (
 	// One in oldestTurnPeriod turns of a flow still serves its oldest request. Closed-loop clients
 	// leave no spare capacity, and would starve the backlog.
 	oldestTurnPeriod = 16
+	// A group's share of the arrivals is measured over at least minShareWindow and at most maxShareWindow of them.
+	minShareWindow, maxShareWindow = 256, 1 << 16
 	// expiryInterval is the shortest time between two scans for expired requests.
 	expiryInterval = 100 * time.Millisecond
 )
 
 // RequestQueue holds requests of equal cost that wait for a window. Groups are served round-robin, and so
 // are the flows within a group, each in order. In an overload, the queue refuses the new requests of the flows that
-// exceed their share. A request needs no allocation of its own. The zero value is empty.
+// exceed their share.
+//
+// A group gets as many requests in its turn as it receives times the mean of the groups, and at least one. A busy type thus
+// keeps a part of its demand beside hundreds of small ones, and a flood leaves the others half of an equal share.
+//
+// A request needs no allocation of its own. The zero value is empty.
 type RequestQueue[Key comparable, Value any] struct {
 	// groups and turns hold the groups that have requests.
 	groups map[Key]*requestGroup[Key, Value]
@@ -30,7 +37,9 @@ type RequestQueue[Key comparable, Value any] struct {
 	// No request started before minStartTime.
 	minStartTime, nextScanTime time.Duration
 	nextRefusalTime            time.Duration
-	queuedCount                int
+	// arrivalCount is the number of calls of AdmitRequest.
+	arrivalCount int
+	queuedCount  int
 	// progressTime is when the queue last served a request, or ceased to be empty, and reorderTime when it last served the newest.
 	progressTime, reorderTime, outageEnd time.Duration
 	overload                             overloadDetector
@@ -41,6 +50,16 @@ type requestGroup[Key comparable, Value any] struct {
 	// flows and turns hold the flows that have requests.
 	flows map[string]*requestFlow[Value]
 	turns []*requestFlow[Value]
+	// The group has had arrivalCount of the queue's arrivals since firstArrival, and servedCount requests in this turn.
+	arrivalCount, firstArrival, servedCount int
+}
+
+// getTurnSize returns the number of requests in a turn of group.
+func (q *RequestQueue[Key, Value]) getTurnSize(group *requestGroup[Key, Value]) int {
+	for q.arrivalCount-group.firstArrival > maxShareWindow {
+		group.arrivalCount, group.firstArrival = group.arrivalCount/2, (group.firstArrival+q.arrivalCount)/2
+	}
+	return max(group.arrivalCount*len(q.turns)/max(q.arrivalCount-group.firstArrival, minShareWindow), 1)
 }
 
 type requestFlow[Value any] struct {
@@ -68,11 +87,13 @@ func (q *RequestQueue[Key, Value]) IsOverloaded(now time.Duration) bool {
 func (q *RequestQueue[Key, Value]) AdmitRequest(now time.Duration, key Key, flowName string) bool {
 	d := &q.overload
 	d.advanceInterval(now, q.queuedCount)
-	if d.arrivalCount++; !q.IsOverloaded(now) {
-		return true
-	}
+	d.arrivalCount++
+	q.arrivalCount++
 	group, turnCount := q.groups[key], 1
 	if group == nil {
+		return true
+	}
+	if group.arrivalCount++; !q.IsOverloaded(now) {
 		return true
 	}
 	if flow := group.flows[flowName]; flow != nil {
@@ -80,9 +101,9 @@ func (q *RequestQueue[Key, Value]) AdmitRequest(now time.Duration, key Key, flow
 	}
 	maxWait := maxOverloadWait
 	if turnCount <= maxLightFlowLength {
-		maxWait = maxBurstDuration
+		maxWait = overloadTimeout
 	}
-	if d.exceedsWait(turnCount*len(group.turns)*len(q.turns), maxWait) {
+	if float64(turnCount*len(group.turns)) > d.groupRate*float64(q.getTurnSize(group))*maxWait.Seconds() {
 		d.recordRefusal(now)
 		return false
 	}
@@ -102,7 +123,7 @@ func (q *RequestQueue[Key, Value]) Push(key Key, flowName string, value Value, s
 		if q.groups == nil {
 			q.groups = map[Key]*requestGroup[Key, Value]{}
 		}
-		group = &requestGroup[Key, Value]{key: key, flows: map[string]*requestFlow[Value]{}}
+		group = &requestGroup[Key, Value]{key: key, flows: map[string]*requestFlow[Value]{}, firstArrival: q.arrivalCount}
 		q.groups[key], q.turns = group, append(q.turns, group)
 	}
 	flow := group.flows[flowName]
@@ -120,13 +141,15 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 		return request, false
 	}
 	q.overload.advanceInterval(now, q.queuedCount)
-	if now-q.progressTime >= BacklogAge && q.queuedCount >= minOutageBacklog {
+	if q.IsOverloaded(now) {
+		q.outageEnd = 0
+	} else if now-q.progressTime >= BacklogAge && q.queuedCount >= minOutageBacklog {
 		q.outageEnd = now
 	}
 	q.progressTime, q.queuedCount = now, q.queuedCount-1
-	q.overload.servedCount++
-	group := removeElement(&q.turns, index)
-	flow := removeElement(&group.turns, 0)
+	group, groupIndex := q.turns[index], index
+	flow, turnSize := removeElement(&group.turns, 0), q.getTurnSize(group)
+	q.overload.recordService(len(q.turns) * turnSize)
 	index = 0
 	if oldestStart := flow.requests[0].StartTime; oldestStart >= q.outageEnd {
 		q.overload.maxWait = max(q.overload.maxWait, now-max(oldestStart, q.reorderTime))
@@ -138,10 +161,11 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	} else {
 		delete(group.flows, flow.name)
 	}
-	if len(group.turns) > 0 {
-		q.turns = append(q.turns, group)
-	} else {
-		delete(q.groups, group.key)
+	if group.servedCount++; len(group.turns) == 0 {
+		delete(q.groups, removeElement(&q.turns, groupIndex).key)
+	} else if group.servedCount >= turnSize {
+		removeElement(&q.turns, groupIndex)
+		q.turns, group.servedCount = append(q.turns, group), 0
 	}
 	return request, true
 }
@@ -167,7 +191,8 @@ func (q *RequestQueue[Key, Value]) RemoveRefused(now time.Duration, canRefuse fu
 	}
 	q.nextRefusalTime = now + expiryInterval
 	return q.removeRequests(func(request Request[Value], flowLength int) bool {
-		return flowLength > maxLightFlowLength && now-request.StartTime >= overloadTimeout && canRefuse(request.Value)
+		wait := now - request.StartTime
+		return (wait >= maxFlowWait || wait >= overloadTimeout && flowLength > maxLightFlowLength) && canRefuse(request.Value)
 	})
 }
 

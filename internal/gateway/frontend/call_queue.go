@@ -3,8 +3,8 @@ package frontend
 import "github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 
 // maxStartedBytes is the cost of the point calls that a worker starts before it has read its sockets again, and
-// of those that may wait for the loop. It is about 2,000 calls.
-const maxStartedBytes = 8 << 20
+// of those that may wait for the loop. It is about 4,000 calls.
+const maxStartedBytes = 16 << 20
 
 // callQueue holds the point calls that a worker has read, and that it or the loop has no time for yet. A backlog
 // thus forms where flows take turns, a cancellation takes effect and an overload is refused, and not in the sockets.

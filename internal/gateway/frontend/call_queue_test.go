@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	backlogCallCount = 6000
+	backlogCallCount = 3 * maxStartedCount / 2
 	// maxStartedCount includes the call that exceeds maxStartedBytes.
 	maxStartedCount = maxStartedBytes/callOverheadBytes + 1
 )
