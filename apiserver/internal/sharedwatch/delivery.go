@@ -2,6 +2,7 @@ package sharedwatch
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"k8s.io/apimachinery/pkg/runtime"
@@ -84,13 +85,14 @@ func newDelivery(budget *memorybudget.Budget, userName string, client Client) de
 }
 
 // reserveMemory waits for the memory of a private read. A holder keeps it while the store scans, so only reads of a
-// similar cost share a flow: small ones, those of a whole type, and those whose selectors name the same attributes.
+// similar cost share a flow: small ones, or those whose selectors name the same attributes and whose keys are of the same
+// depth, a type or a namespace.
 func (w *watcher) reserveMemory(byteCount int) error {
 	flowName := w.hub.objectType.Resource.String() + " small"
 	if byteCount >= bulkBufferBytes {
 		fieldNames, labelNames := w.selector.GetAttributeNames()
 		groupName := fmt.Sprint(w.hub.objectType.Resource, w.state, w.request.Predicate.Empty(), len(fieldNames) > 0)
-		flowName = w.hub.budget.SelectFlow(groupName, fmt.Sprint(fieldNames, labelNames))
+		flowName = w.hub.budget.SelectFlow(groupName, fmt.Sprint(fieldNames, labelNames, strings.Count(w.request.Keys.Start, "/")))
 	}
 	return w.reservation.Acquire(w.ctx, flowName, byteCount)
 }

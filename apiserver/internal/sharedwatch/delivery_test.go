@@ -188,6 +188,19 @@ func TestSnapshotsByOneAttributeDoNotDelayThoseByAnother(t *testing.T) {
 	}
 }
 
+func TestSnapshotsOfATypeDoNotDelayThoseOfANamespace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range 20 {
+			source.writePod(t, "namespace/"+strconv.Itoa(index), "a", 10<<10)
+		}
+		request := newSnapshotRequest(t, "tier=a")
+		startClients(t, hub, request, 100, stalledWriteTime)
+		request.Keys.Start = "namespace/"
+		require.True(t, startClients(t, hub, request, 1, 0)[0].isSynced.Load())
+	})
+}
+
 func TestSnapshotsOfABusyStoreKeepTheirTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub, source := newTestHub(t, nil)
