@@ -23,6 +23,9 @@ const (
 	// halves the timeout and any other release doubles it, so that a queue of stalled connections drains quickly.
 	minEvictionTimeout = 50 * time.Millisecond
 	maxEvictionTimeout = 2 * time.Second
+	// A lack of CPU time can make every handshake slower than that timeout. The oldest 1/protectedDivisor of the slots therefore
+	// have protectedTimeout instead, and the others get twice as long as the finished handshakes have recently taken.
+	protectedDivisor, protectedTimeout = 8, 5 * time.Second
 )
 
 var errInputTooLarge = fmt.Errorf("the handshake exceeds %d bytes", MaxInputSize)
@@ -38,6 +41,8 @@ type Limiter struct {
 	// connections has the *Conn of each occupied slot, oldest first.
 	connections     list.List
 	evictionTimeout time.Duration
+	// finishDuration is a decaying maximum of the durations of the finished handshakes.
+	finishDuration time.Duration
 }
 
 // NewLimiter returns a limiter with slotCount slots, or at least one.
@@ -74,10 +79,10 @@ func (l *Limiter) tryAcquireSlot(c *Conn) time.Duration {
 	defer l.mutex.Unlock()
 	switch l.connections.Len() {
 	case 0:
-		l.evictionTimeout = maxEvictionTimeout
+		l.evictionTimeout, l.finishDuration = maxEvictionTimeout, 0
 	case l.slotCount:
-		oldest := l.connections.Front().Value.(*Conn)
-		if delay := l.evictionTimeout - time.Since(oldest.startTime); delay > 0 {
+		oldest := l.findEvictionCandidate()
+		if delay := max(l.evictionTimeout, min(2*l.finishDuration, protectedTimeout)) - time.Since(oldest.startTime); delay > 0 {
 			return delay
 		}
 		l.connections.Remove(oldest.element)
@@ -88,13 +93,26 @@ func (l *Limiter) tryAcquireSlot(c *Conn) time.Duration {
 	return 0
 }
 
-func (l *Limiter) releaseSlot(c *Conn) {
+// findEvictionCandidate returns the oldest handshake that is not protected. It requires the mutex.
+func (l *Limiter) findEvictionCandidate() *Conn {
+	element := l.connections.Front()
+	if time.Since(element.Value.(*Conn).startTime) < protectedTimeout {
+		for range l.slotCount / protectedDivisor {
+			element = element.Next()
+		}
+	}
+	return element.Value.(*Conn)
+}
+
+func (l *Limiter) releaseSlot(c *Conn, isFinished bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.element == nil {
 		return
 	}
-	l.connections.Remove(c.element)
+	if l.connections.Remove(c.element); isFinished {
+		l.finishDuration = max(time.Since(c.startTime), l.finishDuration*3/4)
+	}
 	c.element, l.evictionTimeout = nil, min(2*l.evictionTimeout, maxEvictionTimeout)
 	select {
 	case l.slotReleased <- struct{}{}:
@@ -130,12 +148,12 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 // FinishHandshake releases the slot and ends the limit on input. It must not be concurrent with Read.
 func (c *Conn) FinishHandshake() {
 	c.isFinished = true
-	c.limiter.releaseSlot(c)
+	c.limiter.releaseSlot(c, true)
 }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	defer c.limiter.releaseSlot(c)
+	defer c.limiter.releaseSlot(c, false)
 	return c.Conn.Close()
 }
 

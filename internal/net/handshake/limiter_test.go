@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,25 @@ func TestBurstOfSlowHandshakesEvictsNone(t *testing.T) {
 		}
 		for _, server := range connections {
 			require.NoError(t, server.SetDeadline(time.Time{}), "the pipe is closed")
+		}
+	})
+}
+
+func TestHandshakesThatAreSlowerThanTheEvictionTimeoutFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount, duration = 500, maxEvictionTimeout * 3 / 2
+		limiter := NewLimiter(64)
+		var finishedCount atomic.Int64
+		// An evicted peer dials again at once.
+		for attemptCount := 0; finishedCount.Load() < peerCount; attemptCount++ {
+			require.Less(t, attemptCount, 4*peerCount)
+			server, _ := admitPipe(t, limiter)
+			time.AfterFunc(duration, func() {
+				if server.SetDeadline(time.Time{}) == nil {
+					server.FinishHandshake()
+					finishedCount.Add(1)
+				}
+			})
 		}
 	})
 }
