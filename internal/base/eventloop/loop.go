@@ -57,7 +57,7 @@ type Loop struct {
 	tick                tickState
 	handlers            [256]func(Caller, wire.Message)
 	calls               callTable
-	peers               map[domain.NodeID]*Peer
+	peers, unusedPeers  map[domain.NodeID]*Peer
 	callTimer           *Timer
 	disconnectListeners []func(domain.NodeID)
 	tasks               map[*Task]struct{}
@@ -67,7 +67,7 @@ type Loop struct {
 func New(id domain.NodeID, driver Driver, random *rand.Rand, logger *slog.Logger) *Loop {
 	return &Loop{
 		Driver: driver, ID: id, Random: random, Logger: logger, Tuning: tuning.NewDefault(),
-		tasks: map[*Task]struct{}{}, peers: map[domain.NodeID]*Peer{},
+		tasks: map[*Task]struct{}{}, peers: map[domain.NodeID]*Peer{}, unusedPeers: map[domain.NodeID]*Peer{},
 		// A random origin keeps replies to an earlier process from matching new calls.
 		calls: callTable{lastSerial: random.Uint64() >> (slotBits + 1)},
 	}

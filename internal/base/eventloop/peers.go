@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -122,8 +123,20 @@ func (p *Peer) GetPath() *Path {
 func (l *Loop) GetPeer(node domain.NodeID) *Peer {
 	peer := l.peers[node]
 	if peer == nil {
-		peer = &Peer{Direct: Path{Age: time.Hour}}
+		peer = l.InspectPeer(node)
 		l.peers[node] = peer
+		delete(l.unusedPeers, node)
+	}
+	return peer
+}
+
+// InspectPeer is GetPeer, but a new row joins the table only with the first GetPeer. The prober measures each row, and tries relays
+// for it. If a relay or a disconnect added a row too, a few failed dials would make every node dial all others.
+func (l *Loop) InspectPeer(node domain.NodeID) *Peer {
+	peer := cmp.Or(l.peers[node], l.unusedPeers[node])
+	if peer == nil {
+		peer = &Peer{Direct: Path{Age: time.Hour}}
+		l.unusedPeers[node] = peer
 	}
 	return peer
 }

@@ -163,7 +163,7 @@ func (l *Loop) DeliverDisconnect(node domain.NodeID) {
 // calls it.
 func (l *Loop) DeliverDisconnectWithCause(node domain.NodeID, cause DisconnectCause) {
 	failed := l.calls.listCalls(func(pending *call) bool { return pending.to == node })
-	peer := l.GetPeer(node)
+	peer := l.InspectPeer(node)
 	if peer.Direct.isAwaited, peer.Direct.isDisconnected = true, true; cause != ConnectionEnded {
 		peer.Direct.NeedsLargePing = peer.IsProbed && cause == ConnectionLost
 	}

@@ -302,8 +302,9 @@ func (p *Prober) selectRelays(l *link) (relays []domain.NodeID) {
 // drawRelays returns some of candidates that may be faster than the direct path of l.
 func (p *Prober) drawRelays(l *link, candidates []domain.NodeID) []domain.NodeID {
 	return drawNodes(p.loop, slices.DeleteFunc(candidates, func(node domain.NodeID) bool {
-		path := &p.loop.GetPeer(node).Direct
-		return node == p.loop.ID || node == l.node || node == l.Relay || path.IsSilent() || 2*path.RoundTrip > l.Direct.GetLatency()
+		// Nothing ends the silence of a node without a row.
+		path := &p.loop.InspectPeer(node).Direct
+		return node == p.loop.ID || node == l.node || node == l.Relay || (path.IsSilent() && p.loop.HasPeer(node)) || 2*path.RoundTrip > l.Direct.GetLatency()
 	}), relayCandidateCount)
 }
 

@@ -113,6 +113,30 @@ func TestIdleStorageNodeOfALargeClusterRarelyContactsTheCoordinators(t *testing.
 	}
 }
 
+func TestFailedDialsDoNotMakeAStorageNodeDialAllOthers(t *testing.T) {
+	const nodeCount = 90
+	w, view, state := world.New(1), cluster.NewView(), &cluster.State{Version: 1}
+	t.Cleanup(w.Close)
+	// Each node shares a shard with the next two. All but the first refuse connections.
+	for id := domain.NodeID(1); id <= nodeCount; id++ {
+		replicas := []cluster.Replica{{ID: domain.NewReplicaID(1, id)}, {ID: domain.NewReplicaID(2, id+1)}, {ID: domain.NewReplicaID(3, id+2)}}
+		state.Shards = append(state.Shards, cluster.Shard{ID: domain.ShardID(id), Replicas: replicas})
+	}
+	view.Publish(state)
+	recipients := map[domain.NodeID]bool{}
+	w.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
+		recipients[to] = true
+		return true
+	}
+	node := w.StartNode(1)
+	node.Run(func() {
+		StartMonitor(StartProber(node.Loop, view), idleSequencer{}, false, false)
+		node.Loop.Call(nodeCount/2, &query{}, time.Second, func(wire.Message, error) {})
+	})
+	w.RunFor(time.Minute)
+	require.LessOrEqual(t, len(recipients), 10, "the Raft peers, the called node and their relays")
+}
+
 func TestCoordinatorOfALargeClusterSoonConfirmsAllLinksAfterADisconnect(t *testing.T) {
 	const nodeCount = 900
 	w, view := world.New(1), cluster.NewView()
