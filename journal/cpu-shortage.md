@@ -28,6 +28,21 @@ the search for replaced coordinators (N790).
 | Delete `sendLargePacket` | Not done. Only the sender of a page knows that it is lost, and the gateway must withdraw. It now follows a stall instead of a silence. |
 | A limit on open handshakes | Rejected: silent peers would hold its slots. A handshake holds a slot only while it computes. |
 
+## A zone's return
+
+`zone-return` kills a third of the nodes for 20 s. **Its default size fails on both builds.** All nodes share the CPUs equally, so a coordinator gets about a
+hundredth of one while the others retry. By [the idle cost of a node](full-size-runs.md#3-many-nodes-on-a60fa947), that cluster is near its capacity without any load.
+
+| Nodes, CPUs, reads/s | 91f6ae7a | With the fixes |
+|---|---|---|
+| 102, 4, 3,000 and 12,000 | Only writes on the killed gateways fail. The longest request takes 1.7 and 3.6 s. | Not run |
+| 162, 2, 1,800 | No recovery within 3 minutes of the return, with about 55 failed handshakes a second | No recovery within 80 s, with about 50 a second. Its backlog began while the zone was down, for an unknown reason. |
+
+Forming those 162 nodes on two CPUs showed N791. The catalog was founded after about 45 s on 91f6ae7a, after 105 s with only the bound on the handshakes' CPUs, and after 35 s
+with the fix of N791. Protecting half of the slots instead took as long, but slowed the eviction of stalled connections beyond its test's limit.
+
+**Open:** a node without a cluster probes a random node in each attempt of `findClusterWithQuorum`. A slow formation thus still connects most pairs of nodes, and their joins close those connections.
+
 ## Gateways
 
 `starved-gateway`: one of three gateways shares a CPU with busy loops for 30 s, under 35,000 requests/s.

@@ -6,7 +6,7 @@
   starved-cluster   All nodes share that CPU. No connection between them may close.
   zone-return       A zone of many small nodes is killed and restarted. Only calls on its gateways may fail.
 
-Every client lists all gateways. The last of the process's CPUs runs the generator, and the one before it the busy
+Every client lists all gateways. The last of the process's CPUs runs the generator, and the nodes' last one the busy
 loops. Handshakes are the accepted connections of the network namespace, so run nothing else in it.
 The exit status is 1 if the scenario's condition does not hold.
 """
@@ -33,12 +33,22 @@ from cluster_file import Node, build_nodes
 from launch import list_client_tls_flags, list_node_tls_flags
 from timeline import Report, print_period
 
-SCENARIOS = ["starved-gateway", "starved-gateways", "starved-cluster", "zone-return"]
+SMALL_CLUSTER = {"storage_nodes": 3, "gateways": 3, "server_cpu_count": 4, "read_rate": 30_000, "fault_seconds": 30}
+LARGE_CLUSTER = {"storage_nodes": 90, "gateways": 9, "server_cpu_count": 4, "read_rate": 3000, "fault_seconds": 20}
+# The default options of each scenario.
+SCENARIOS = {
+    "starved-gateway": SMALL_CLUSTER,
+    "starved-gateways": SMALL_CLUSTER,
+    "starved-cluster": LARGE_CLUSTER,
+    "zone-return": LARGE_CLUSTER | {"storage_nodes": 150, "server_cpu_count": 2, "read_rate": 1800},
+}
 FAULT_SECOND = 10
 # The promised bound of a stall, and the time that the load continues after the fault's end.
 MAX_STALL_SECONDS, RECOVERY_SECONDS = 10, 25
 # The highest latency of a client that uses no starved gateway.
 MAX_HEALTHY_LATENCY_MS = 1000
+# The time after the load in which the generator must finish its requests and its check.
+MAX_DRAIN_SECONDS = 60
 KILLED_ZONE = "zone-2"
 PRINTED_PERIOD_SECONDS = 5
 
@@ -50,18 +60,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--server", default="bin/kshard", help="kshard binary")
     add("--generator", default="bin/kshard-bench", help="kshard-bench binary")
     add("--output-directory", type=Path, help="new directory that keeps the logs and the generator's report")
-    add("--storage-nodes", type=int, help="number of storage nodes; default: 90 if all nodes are affected, else 3")
-    add("--gateways", type=int, help="number of gateways; default: 9 if all nodes are affected, else 3")
-    add("--read-rate", type=int, help="reads per second, with a sixth as many writes; default: 1,200 or 30,000")
+    add("--storage-nodes", type=int, help="number of storage nodes")
+    add("--gateways", type=int, help="number of gateways")
+    add("--server-cpu-count", type=int, help="number of CPUs that the nodes keep once the cluster has formed")
+    add("--read-rate", type=int, help="reads per second, with a sixth as many writes")
     add("--busy-loops", type=int, default=15, help="number of busy loops on the starved CPU")
-    add("--fault-seconds", type=int, default=30, help="duration of the fault")
+    add("--fault-seconds", type=int, help="duration of the fault")
     add("--run-flags", type=shlex.split, default=[], help="further flags of `kshard-bench run`")
-    options = parser.parse_args()
-    is_large = options.scenario in ("starved-cluster", "zone-return")
-    options.storage_nodes = options.storage_nodes or (90 if is_large else 3)
-    options.gateways = options.gateways or (9 if is_large else 3)
-    options.read_rate = options.read_rate or (1200 if is_large else 30_000)
-    return options
+    parser.set_defaults(**SCENARIOS[parser.parse_args().scenario])
+    return parser.parse_args()
 
 
 def count_accepted_connections() -> int:
@@ -87,7 +94,7 @@ class Cluster:
     def __init__(self, options: argparse.Namespace, data_directory: Path, output_directory: Path) -> None:
         self.options, self.data_directory, self.output_directory = options, data_directory, output_directory
         *server_cpus, self.generator_cpu = sorted(os.sched_getaffinity(0))
-        self.server_cpus, self.starved_cpu = set(server_cpus), server_cpus[-1]
+        self.server_cpus = set(server_cpus)
         counts = {"coordinator": 3, "gateway": options.gateways, "storage": options.storage_nodes}
         self.nodes = build_nodes(
             {
@@ -142,21 +149,26 @@ class Cluster:
             command = [self.options.server, "split", "/registry/pods", "--at", ",".join(boundaries)]
             subprocess.check_output(command + self.client_flags, stderr=subprocess.STDOUT)
 
+    def limit_cpus(self, cpu_count: int) -> None:
+        self.server_cpus = set(sorted(self.server_cpus)[:cpu_count])
+        for process in self.processes.values():
+            pin_process(process.pid, self.server_cpus)
+
     @contextlib.contextmanager
     def starve_nodes(self, nodes: list[Node]) -> Iterator[None]:
-        command = ["taskset", "-c", str(self.starved_cpu), "sh", "-c", "while :; do :; done"]
+        starved_cpu = max(self.server_cpus)
+        command = ["taskset", "-c", str(starved_cpu), "sh", "-c", "while :; do :; done"]
         busy_loops = [subprocess.Popen(command) for _ in range(self.options.busy_loops)]
         try:
             for node in self.nodes:
-                cpus = {self.starved_cpu} if node in nodes else self.server_cpus - {self.starved_cpu}
+                cpus = {starved_cpu} if node in nodes else self.server_cpus - {starved_cpu}
                 pin_process(self.processes[node["id"]].pid, cpus)
             yield
         finally:
             for process in busy_loops:
                 process.kill()
                 process.wait()
-            for process in self.processes.values():
-                pin_process(process.pid, self.server_cpus)
+            self.limit_cpus(len(self.server_cpus))
 
     @contextlib.contextmanager
     def stop_nodes(self, nodes: list[Node]) -> Iterator[None]:
@@ -189,13 +201,14 @@ class Cluster:
 
 
 def run_load(cluster: Cluster) -> tuple[Report, Counter[str], int]:
-    """Returns the generator's report, the counts of events since the fault, and the generator's exit status."""
+    """Returns the generator's report, if any, the counts of events since the fault, and the generator's exit status."""
     options, affected = cluster.options, cluster.list_affected_nodes()
     dataset_flags = ["--objects", "30000", "--value-size", "1000", "--namespace-count", "200"]
     cluster.spread_keys(dataset_flags)
     subprocess.check_output(
         [options.generator, "load", *dataset_flags, *cluster.client_flags], stderr=subprocess.STDOUT
     )
+    cluster.limit_cpus(options.server_cpu_count)
     command = [options.generator, "run", *dataset_flags, *cluster.client_flags, "--output", "json", "--warmup", "0s"]
     command += ["--read-rate", str(options.read_rate), "--write-rate", str(options.read_rate // 6), "--watches", "300"]
     command += ["--duration", f"{FAULT_SECOND + options.fault_seconds + RECOVERY_SECONDS}s", "--strict-revisions"]
@@ -210,12 +223,13 @@ def run_load(cluster: Cluster) -> tuple[Report, Counter[str], int]:
         kills_nodes = options.scenario == "zone-return"
         with cluster.stop_nodes(affected) if kills_nodes else cluster.starve_nodes(affected):
             time.sleep(options.fault_seconds)
-        status = generator.wait()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            generator.wait(RECOVERY_SECONDS + MAX_DRAIN_SECONDS)
     finally:
         generator.kill()
     counts = cluster.count_log_events(start_time, {node["id"] for node in affected if kills_nodes})
     counts["handshakes"] = count_accepted_connections() - accepted_count
-    return json.loads(report_path.read_text()), counts, status
+    return json.loads(report_path.read_text() or "{}"), counts, generator.wait()
 
 
 def list_violations(options: argparse.Namespace, report: Report, counts: Counter[str]) -> list[str]:
@@ -246,6 +260,9 @@ def main() -> int:
         cluster = Cluster(options, Path(temporary_directory), output_directory)
         with cluster.run_nodes():
             report, counts, status = run_load(cluster)
+    if not report:
+        print(f"FAIL: the generator ended without a report, with status {status}; {dict(counts)}")
+        return 1
     for start in range(0, round(report["measured_seconds"]), PRINTED_PERIOD_SECONDS):
         print_period([report], start, start + PRINTED_PERIOD_SECONDS)
     counts["failed requests"] = sum(entry["errors"] for entry in report["timeline"])
