@@ -194,3 +194,29 @@ func TestFilteredListsThatWaitForADeletionHoldNoTurn(t *testing.T) {
 	}
 	s.requireIdle()
 }
+
+// Two deletions each send all waiting lists to the end of the queue, and the second begins after the timeout for the first.
+func TestRangeDeletionsDoNotProlongTheWaitForATurn(t *testing.T) {
+	s, hint := newSyntheticStore(t, Options{}, newIncompressibleValue()), newIntervalHint(1000)
+	s.blockScanInterval = 20 * time.Millisecond
+	var calls []*listCall
+	for range 300 {
+		calls = append(calls, s.startList(ListRequest{Span: getNamespaceSpan(1), Hint: hint}, 0))
+	}
+	for _, delay := range []time.Duration{10 * time.Second, shardclient.RequestTimeout} {
+		s.RunFor(delay)
+		s.deletingShard = 2
+		s.RunFor(3 * time.Second)
+		s.deletingShard = 0
+	}
+	s.waitForLists(calls...)
+	refusedCount := 0
+	for _, call := range calls {
+		require.Less(t, call.endTime-call.startTime, maxStartDelay+5*time.Second)
+		if call.err != nil {
+			require.ErrorIs(t, call.err, errTooManyScans)
+			refusedCount++
+		}
+	}
+	require.NotZero(t, refusedCount)
+}

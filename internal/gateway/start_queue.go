@@ -94,6 +94,9 @@ func (q *startQueue) awaitTurn(task *eventloop.Task, l *List, keyCount int64, ma
 	startTime := loop.GetTime()
 	defer func() {
 		q.admission.statistics.StartTimes.AddDuration(loop.GetTime() - startTime)
+		if l.deletionDeadline > 0 {
+			l.deletionDeadline += loop.GetTime() - startTime // This wait is not for a deletion.
+		}
 		timeout.Stop()
 		q.waiting.Remove(item)
 	}()
@@ -251,12 +254,17 @@ func (a *admission) hasBacklogExcept(isIgnored func(*shardLoad) bool) bool {
 	return a.client.HasBulkBacklog() || a.queues[slotFullSize].FindFirst(awaitsTurn) != nil || a.queues[slotLong].FindFirst(awaitsTurn) != nil
 }
 
+// getRemainingStartDelay counts from the request, because a list that has waited for a range deletion queues again.
+func (l *List) getRemainingStartDelay() time.Duration {
+	return max(l.requestTime+maxStartDelay-l.gateway.loop.GetTime(), 0)
+}
+
 // awaitStart returns errRestart after a new list has waited in the startQueue, so that it takes a new snapshot.
 func (r *listReader) awaitStart(task *eventloop.Task) error {
 	if r.hasStarted || r.request.Revision > 0 || !r.isLong() || r.targetCount <= r.gateway.loop.Tuning.Lists.SmallKeyCount {
 		return nil
 	}
-	if r.gateway.starts.awaitTurn(task, r.List, r.spanCount, maxStartDelay, r.releaseKeys) {
+	if r.gateway.starts.awaitTurn(task, r.List, r.spanCount, r.getRemainingStartDelay(), r.releaseKeys) {
 		return errRestart
 	}
 	return nil
@@ -269,7 +277,7 @@ func (f *filterReader) awaitStart(task *eventloop.Task) error {
 	if f.hasStarted || f.hasSentChunk || f.isPastDeadline() || f.estimateBlockCount() < thresholds.LongPageCount {
 		return nil
 	}
-	maxDelay := maxStartDelay
+	maxDelay := f.getRemainingStartDelay()
 	if f.canEndEarly() {
 		maxDelay, f.pageDeadline = max(f.requestTime+thresholds.MaxTurnWaitTime-now, 0), f.requestTime+thresholds.MaxFilteredPageTime
 	}
