@@ -12,7 +12,7 @@
   With 256 parts, a compaction and up to 30 moves, all were correct. Beside unread replays, both new watches had their event (2 of 2 runs), in the first after 20 ms. The controls, N213's script and seeds 303000 to 303599 pass.
   With the search, the first script passed once each with and without the compaction and moves, and so did seeds 303000 to 303499.
 - **Cost:** at the limit, a resumed or lagging watch of over eight parts gets no event while its range's replays finish and its own passes older events. That can exceed 10 s.
-  Since the replays of a range [share a pass](../catching-up.md), that takes other ranges at the limit (N351); see `TestWatchOfManyPartsDoesNotWaitForOtherReplays`.
+  Since the replays of a range [share a pass](../catching-up.md), that takes other ranges at the limit (N351); see `TestWatchOfManyPartsDoesNotWaitForOtherReplays`. [D48](D48-recent-watch-waits-at-the-replay-limit.md) fixes that case.
 - **Wrong first:** waiting until the running replays are current. One that is slower than the writes never is.
 - **Tests:** `TestReplaysOfManyPartsWaitForMemory`, `TestPausedReplaysOfManyPartsDelayNoOtherWatch` and `TestReplaysBesideADeadShardDelayNoOtherSpan` fail without the fix.
   `TestWatchesOfManyPartsAreExactUnderRandomFaults` adds moves, compactions, outages and paused clients.

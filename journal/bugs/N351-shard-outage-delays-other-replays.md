@@ -10,7 +10,5 @@
   The four scripts of N301 to N303 and 300 seeds pass. That of N302 peaked at 189 of 256 MiB, and at 140 before the fix covered clients (one run each).
 - **Cost:** after the stall, those watches wait for the oldest replay to reach them. Other ranges still wait during the first 3 s.
 - **Wrong first:** covering only shards. Six unread replays held the memory in the same way in a unit test.
-- **Still open:** many distinct stalled ranges reach the limit with the topics that each keeps. Other ranges then get one replay at a time, and all their events.
-  `TestKnownIssueDistinctStalledSpansDeferTheReplaysOfAnother` shows it with three ranges and a small buffer. No fix was tried:
-  the topics that a range keeps are what notices the return of its shard.
+- **The remainder,** many distinct stalled ranges, and the wait after the stall are fixed as [D48](D48-recent-watch-waits-at-the-replay-limit.md).
 - **Tests:** `TestSeparateReplaysThatAwaitADeadShardReleaseTheirSources` and `TestUnreadReplaysOfManyPartsReleaseTheirSources` fail without the fix.
