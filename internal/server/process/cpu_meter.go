@@ -3,6 +3,7 @@ package process
 import (
 	"io/fs"
 	"os"
+	"path"
 	"runtime"
 	"time"
 
@@ -33,6 +34,12 @@ func detectCoreCount(root fs.FS, maxProcs int) float64 {
 	for _, name := range listControlGroupFiles(root, "", "cpu.max") {
 		var quota, period float64
 		if scanFile(root, name, "%f %f", &quota, &period) {
+			coreCount = min(coreCount, quota/period)
+		}
+	}
+	for _, name := range listControlGroupFiles(root, "cpu", "cpu.cfs_quota_us") {
+		var quota, period float64
+		if scanFile(root, name, "%f", &quota) && quota > 0 && scanFile(root, path.Join(path.Dir(name), "cpu.cfs_period_us"), "%f", &period) {
 			coreCount = min(coreCount, quota/period)
 		}
 	}

@@ -48,7 +48,8 @@ func listControlGroupFiles(root fs.FS, controller, fileName string) []string {
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
 	for line := range strings.Lines(string(groups)) {
 		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
-		group, isMember := strings.CutPrefix(membership, controller+":/")
+		controllers, group, _ := strings.Cut(membership, ":/")
+		isMember := slices.Contains(strings.Split(controllers, ","), controller)
 		for ; isMember && group != "" && group != "." && group != "/"; group = path.Dir(group) {
 			names = append(names, path.Join(mountPoint, group, fileName))
 		}
