@@ -12,7 +12,9 @@ import (
 
 const (
 	// erasureDelayFactor times the duration of a step of an erasure passes before the next one.
-	erasureDelayFactor  = 3
+	erasureDelayFactor = 3
+	// maxErasureDelay bounds that delay. A step that takes seconds has mostly waited for a core, and thus yielded already.
+	maxErasureDelay     = 3 * time.Second
 	erasurePollInterval = 100 * time.Millisecond
 )
 
@@ -53,7 +55,7 @@ func (s *Service) EraseDeletedValues(task *eventloop.Task, shard domain.ShardID,
 			task.Sleep(erasurePollInterval)
 		case progress.RemainingBytes > 0:
 			reportStep(fmt.Sprintf("compacting %d MiB", progress.RemainingBytes>>20+1))
-			task.Sleep(erasureDelayFactor * (s.loop.GetTime() - startTime))
+			task.Sleep(min(erasureDelayFactor*(s.loop.GetTime()-startTime), maxErasureDelay))
 		}
 	}
 	return errChanged
