@@ -15,4 +15,4 @@ blob files that are mostly live, and the log reuses its segments.
 
 A compaction keeps the value that the write at its own revision replaced, so Defragment compacts one revision further [if that has no write](bugs/E44-defragment-discards-compaction-revision.md).
 
-**Not measured:** the cost under load. A node pauses for three times the duration of each compaction, which is a guess.
+A node pauses for three times the duration of each compaction, which is a guess, and for [at most 3 s](bugs/N822-erasure-waits-on-saturated-nodes.md).
