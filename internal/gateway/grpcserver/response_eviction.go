@@ -28,8 +28,8 @@ func (c *connection) tryEvictResponses(size int64) bool {
 	return w.budgets.getLargeResponseBytes() <= targetSize
 }
 
-// listEvictableHolders returns the fewest connections that together hold size bytes of large responses, or nil. Each holds more than
-// c will, unless c holds nothing. Among equals it selects those that have transferred nothing for longest.
+// listEvictableHolders returns connections that together hold size bytes of large responses, or nil. Each holds more than
+// c will, unless c holds nothing. It selects those that have transferred nothing for longest, and among equals the largest.
 func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 	minSize := c.budgets.getLargeResponseBytes()
 	if minSize > 0 {
@@ -41,7 +41,7 @@ func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 		}
 	}
 	slices.SortFunc(holders, func(a, b *connection) int {
-		return cmp.Or(cmp.Compare(b.budgets.getLargeResponseBytes(), a.budgets.getLargeResponseBytes()), cmp.Compare(a.dataTime, b.dataTime), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.dataTime, b.dataTime), cmp.Compare(b.budgets.getLargeResponseBytes(), a.budgets.getLargeResponseBytes()), cmp.Compare(a.id, b.id))
 	})
 	for index, holder := range holders {
 		if size -= holder.budgets.getLargeResponseBytes(); size <= 0 {
