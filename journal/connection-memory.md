@@ -26,7 +26,7 @@ The step that needs the memory also frees it, so no limit is exceeded between tw
 |---|---|---|
 | Connections | The oldest incomplete handshake | `pending_connections.go` |
 | Incomplete records, frames and headers | The connection that has not completed a frame for longest | `partial_input.go` |
-| The reserve for large responses | The newest response of the holder that has transferred nothing for longest, or among equals of the largest | `response_eviction.go` |
+| The reserve for large responses | The newest response of the holder that has transferred nothing for longest | `response_eviction.go` |
 
 If every newcomer could evict, clients that are all slow would evict each other, and none would finish. A connection that has lost its last response therefore evicts none for a minute.
 

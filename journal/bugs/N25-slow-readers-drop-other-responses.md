@@ -7,7 +7,7 @@
 - **Fix:** a connection that holds few responses may exceed its share, and one that holds none may exceed it further. A connection that has had
   large responses queued for 2 s gets no such reserve for a minute, so that slow readers do not fill it. Now 0 of 141 calls fail.
 - **Cost:** responses of one kind may hold three quarters of the free message memory, instead of half.
-- **Remainder (D67), fixed:** connections that all stalled within the same 2 s exhausted the reserve. A large response that may use the reserve now evicts as many bytes from the connection of its worker that has transferred nothing for longest, or among equals holds most.
+- **Remainder (D67), fixed:** connections that all stalled within the same 2 s exhausted the reserve. A large response that may use the reserve now evicts as many bytes from the connection of its worker that has transferred nothing for longest.
   Beside three waves of 60 such connections, 106 of 403 calls failed before, and 0 of 389 do (one run each). `TestReadersThatStallTogetherLeaveMemoryForAnotherConnection` shows it.
-  That time has a resolution of 1 s, so within the first second the largest holder may be one that reads ([N870](N870-eviction-prefers-a-large-reader.md)). Responses of up to 32 KiB evict none.
+  That connection may only be slow. An order by size was worse ([N870](N870-eviction-prefers-a-large-reader.md)). Responses of up to 32 KiB evict none.
 - **Test:** `TestSlowReadersLeaveMemoryForTheResponsesOfOthers` in `internal/gateway/grpcserver`.

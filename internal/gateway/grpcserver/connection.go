@@ -87,6 +87,8 @@ type connection struct {
 	hasSentHeaders                          bool
 	// dataTime is when a DATA frame was last sent or received, and inputTime when one was last received.
 	dataTime, inputTime time.Duration
+	// transferNumber was worker.transferCount at the last recordTransfer.
+	transferNumber uint64
 	// largeResponseTime is since when large responses have been queued without interruption. If that lasts,
 	// the connection gets no reserved memory until slowReaderEndTime.
 	largeResponseTime, slowReaderEndTime time.Duration

@@ -142,6 +142,7 @@ func (c *connection) tryAddResponseBytes(kind memoryKind, size int64) bool {
 	}
 	if kind == kindLargeResponses && budget.GetUsed() == 0 {
 		c.largeResponseTime = c.worker.now
+		c.recordTransfer()
 	}
 	budget.Add(size)
 	return true

@@ -176,6 +176,7 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 		}
 	}
 	s.addTransferredBytes(length)
+	s.connection.recordTransfer()
 	s.sendWindow -= int64(length)
 	s.connection.sendWindow -= int64(length)
 	s.progressTime, s.connection.dataTime = s.connection.worker.now, s.connection.worker.now

@@ -29,7 +29,7 @@ func (c *connection) tryEvictResponses(size int64) bool {
 }
 
 // listEvictableHolders returns connections that together hold size bytes of large responses, or nil. Each holds more than
-// c will, unless c holds nothing. It selects those that have transferred nothing for longest, and among equals the largest.
+// c will, unless c holds nothing. It selects those that have transferred nothing for longest.
 func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 	minSize := c.budgets.getLargeResponseBytes()
 	if minSize > 0 {
@@ -40,15 +40,19 @@ func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 			holders = append(holders, other)
 		}
 	}
-	slices.SortFunc(holders, func(a, b *connection) int {
-		return cmp.Or(cmp.Compare(a.dataTime, b.dataTime), cmp.Compare(b.budgets.getLargeResponseBytes(), a.budgets.getLargeResponseBytes()), cmp.Compare(a.id, b.id))
-	})
+	slices.SortFunc(holders, func(a, b *connection) int { return cmp.Compare(a.transferNumber, b.transferNumber) })
 	for index, holder := range holders {
 		if size -= holder.budgets.getLargeResponseBytes(); size <= 0 {
 			return holders[:index+1]
 		}
 	}
 	return nil
+}
+
+// recordTransfer follows each DATA frame that c sends, and its first queued large response. worker.now is too coarse for that order.
+func (c *connection) recordTransfer() {
+	c.worker.transferCount++
+	c.transferNumber = c.worker.transferCount
 }
 
 func (s *Stream) hasEvictableResponse() bool {

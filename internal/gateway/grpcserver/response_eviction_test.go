@@ -16,7 +16,7 @@ func TestEvictionSparesAReadingConnectionBesideStalledOnes(t *testing.T) {
 	reader := newUnreadClient(t, w)
 	require.True(t, reader.queueResponse(readerSize))
 	addStalledClient := func() {
-		reader.connection.dataTime = w.now + time.Second // It has transferred data later than all others.
+		reader.connection.recordTransfer()
 		newUnreadClient(t, w).queueResponse(stalledSize)
 	}
 	for range 120 {

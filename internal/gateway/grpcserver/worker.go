@@ -71,6 +71,8 @@ type worker struct {
 	eager        eagerSet
 	budgets      budgets
 	partialInput partialInputSet
+	// transferCount counts the calls of connection.recordTransfer.
+	transferCount uint64
 
 	// These buffers and decoders serve one connection at a time and hold nothing between turns.
 	readBuffer, recordBuffer, plaintextBuffer []byte
