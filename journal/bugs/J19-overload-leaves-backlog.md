@@ -1,6 +1,8 @@
 # J19: overload leaves a backlog
 
-**Found by** the project's earlier runs. **State:** open.
+**Found by** the project's earlier runs. **State:** fixed up to a few times the capacity, at a cost in goodput; see [the refusal of an overload](../overload-refusal.md).
+A worker now empties its sockets into a fair queue. `TestOneTurnReadsAllCallsOfASocket`, `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` and
+`TestCancelledCallLeavesTheQueue` show it. The rest of this file describes the state before.
 
 - **How it shows:** `BenchmarkOverload` offers five times the peak to a cluster on one core. One new run with 512 MiB served 115% of its peak. Another
   connection recovered 0.8 s after the load, but the flooding connections needed 10 s. The earlier run without a result in 85 s did not recur, and is unexplained.

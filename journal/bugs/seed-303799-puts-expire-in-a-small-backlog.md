@@ -1,6 +1,7 @@
 # Puts expire while clients overload a gateway's backlog of large values
 
-**Found by** seed 303799 of `kshard-sim` at c670073 and 98545ef, one of 4,000, and seeds 335752 and 345290 at ae97a5d, two of 20,000. **State:** open. At 10cbbfa only 335752 still fails, because the schedules have changed. This is a case of overload, as in [J19](J19-overload-leaves-backlog.md).
+**Found by** seed 303799 of `kshard-sim` at c670073 and 98545ef, one of 4,000, and seeds 335752 and 345290 at ae97a5d, two of 20,000. **State:** fixed (D40). A queue now serves its newest request first only after a second without service that leaves 256 requests;
+see [the refusal of an overload](../overload-refusal.md) and `TestClosedLoopWritersAreServedInOrder`. The rest of this file describes the state before. At 10cbbfa only 335752 still fails, because the schedules have changed. This is a case of overload, as in [J19](J19-overload-leaves-backlog.md).
 
 - **How it showed:** in the first seed, with one node down, three consecutive puts of the liveness check failed, the last after 20 s. In that minute 619 writes of the same namespace through that gateway succeeded, with a median of 0.12 s, and 106 failed.
 - **Cause:** each seed counts each value as large, and lets a gateway send 16 bytes of them to a shard at a time, where production has 4 MiB. Its clients exceed that.

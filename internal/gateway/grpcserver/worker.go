@@ -18,7 +18,8 @@ const (
 	// saturationDelay is how long a worker waits while Options.IsSaturated is true, or its handler has queued calls.
 	saturationDelay = time.Millisecond
 	// A turn reads each socket until it is empty, but at most maxReadPassCount times.
-	maxReadPassCount = 16
+	// It starts no further pass after maxFullReadCount full reads either, or refusals would take all the time of the answers.
+	maxReadPassCount, maxFullReadCount = 16, 64
 	// maxFlushDelay is how long those reads may delay the output.
 	maxFlushDelay = 20 * time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
@@ -169,7 +170,7 @@ func (w *worker) run() {
 func (w *worker) runTurn(readyDescriptors []int, writeLimit int) (remainingLimit int) {
 	startTime, commandCount := time.Since(w.server.startTime), 0
 	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
-	flushTime := startTime
+	flushTime, fullReadCount := startTime, 0
 	for passCount, descriptors := 1, readyDescriptors; len(descriptors) > 0; passCount++ {
 		var fullDescriptors []int
 		for _, descriptor := range descriptors {
@@ -184,8 +185,8 @@ func (w *worker) runTurn(readyDescriptors []int, writeLimit int) (remainingLimit
 				}
 			}
 		}
-		descriptors = fullDescriptors
-		if len(descriptors) > 0 && (w.isBorrowed || passCount == maxReadPassCount || w.isSaturated()) {
+		descriptors, fullReadCount = fullDescriptors, fullReadCount+len(fullDescriptors)
+		if len(descriptors) > 0 && (w.isBorrowed || passCount == maxReadPassCount || fullReadCount >= maxFullReadCount || w.isSaturated()) {
 			break
 		}
 	}

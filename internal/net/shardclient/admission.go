@@ -14,10 +14,11 @@ const (
 	retryingDivisor = 4
 	// A reply is delayed if its latency exceeds both targetLatency and twice the shard's base latency. Each reply changes the window
 	// by up to windowGain, in proportion to its distance from that limit. At congestedWindow, the backlog waits where it can be refused.
-	// Without an overload, a window up to the initial one tolerates burstLatency instead of targetLatency.
+	// Without an overload, a window up to the initial one tolerates burstLatency instead, and more for a distant leader.
 	targetLatency, burstLatency = 200 * time.Millisecond, time.Second
 	congestedWindow             = 64
 	windowGain                  = 0.75
+	writeRoundTripCount         = 3
 )
 
 var overloadRefusal = &wire.Refusal{Header: wire.Header{Status: wire.StatusOverloaded}}
@@ -80,12 +81,13 @@ func (s *shardState) adjustWindow(op *operation) {
 	latency, lowestWindow := now-op.admissionTime, min(congestedWindow, initialWindow)
 	// The base latency rises only at the lowest window, so that a distant shard regains its window. It is bounded, because
 	// the queue of other clients raises it too.
+	maxBaseLatency := burstLatency/2 + writeRoundTripCount*s.client.loop.GetPath(s.leader).RoundTrip
 	if latency < s.baseLatency || s.window == lowestWindow {
-		s.baseLatency += (min(latency, burstLatency/2) - s.baseLatency) / congestedWindow
+		s.baseLatency += (min(latency, maxBaseLatency) - s.baseLatency) / congestedWindow
 	}
 	target := max(targetLatency, 2*s.baseLatency)
 	if s.window <= initialWindow && !s.waiting.IsOverloaded(now) {
-		target = burstLatency
+		target = 2 * maxBaseLatency
 	}
 	switch ratio, openCount := float64(latency)/float64(target), float64(s.operations.Len()); {
 	case ratio > 1:

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -139,6 +140,26 @@ func TestBacklogThatEndsByItselfIsNotRefused(t *testing.T) {
 			requireSuccesses(t, s.offerLoad(0.5, time.Second), s.extraLatency+25*time.Millisecond)
 		})
 	}
+}
+
+func TestDistantShardKeepsItsWindow(t *testing.T) {
+	s := startLoadedShard(t, 1)
+	s.GetExtraDelay = func(domain.NodeID, domain.NodeID, wire.Message) time.Duration { return 600 * time.Millisecond }
+	s.extraLatency = 600 * time.Millisecond
+	s.gateways[0].Run(func() { s.gateways[0].Loop.GetPath(1).RoundTrip = 1200 * time.Millisecond })
+	s.offerLoad(0.1, 5*time.Second)
+	requireSuccesses(t, s.offerLoad(0.2, 20*time.Second), 5*time.Second)
+}
+
+// The queue first takes the overload for a burst.
+func TestKnownIssueFirstRefusalsOfAnOverloadAreLate(t *testing.T) {
+	var violation error
+	for _, result := range startLoadedShard(t, 1).offerLoad(4, 5*time.Second) {
+		if result.status == wire.StatusOverloaded && result.latency > time.Second {
+			violation = fmt.Errorf("a write was refused after %v", result.latency)
+		}
+	}
+	knownissue.ExpectFailure(t, violation, "was refused after")
 }
 
 // The shard answers 40 writes of 1 MiB a second.

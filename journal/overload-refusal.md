@@ -1,0 +1,72 @@
+# Refuse the excess of an overload
+
+## Problem
+
+Past its capacity, the cluster should complete 90% of that capacity, refuse the rest within a second, and be within the SLO 5 s after the load has fallen.
+`scripts/measure_overload.py` showed two different failures at 91f6ae7a.
+
+- **Storage nodes are the limit (D36, D37).** Each gateway kept 1,024 writes of a shard in flight. Their calls timed out and were copied, and a late reply or the reply to a copy
+  hid the delay from the window. Reads got only what the writes left. Nothing was refused until memory ran out, so requests waited for up to 20 s and then had an unknown outcome.
+- **A gateway is the limit (D39).** Its workers read only as much as they answered. Throughput stayed high, but the backlog was in the sockets, where nothing can be refused or overtake.
+  Watches fell 10 to 18 s behind.
+
+## The mechanism
+
+| Part | Rule |
+|---|---|
+| `flowcontrol.RequestQueue` | Each flow is served in order. A backlog of 1.5 s of work that has not shrunk during 1.5 s of service is an overload. The queue then refuses a request that would wait 250 ms, or has waited 600 ms. |
+| `frontend.callQueue` | A worker empties its sockets, starts about 4,000 calls, and keeps the rest in such a queue. A cancelled call leaves it. |
+| `frontend.refusedFlows` | For 50 to 100 ms, the workers repeat a refusal of a shard's queue, before they compress the value. |
+| `shardclient.adjustWindow` | The window follows an operation's whole latency, with its retries and copies, down to 64. |
+
+The refusal is etcd's `too many requests`, which clientv3 does not repeat. It is given only for a request that no shard has received, and the generator and the simulation check that.
+
+## Real processes
+
+One CPU for the confined nodes, 100,000 objects, `--memory-limit 2GiB`. Each figure is one run on a shared machine whose speed varied by 20% or more within a minute.
+The capacity is the rate of successes during 8 s with 4,000 open requests. "Never" is over 9 s.
+
+| Limit | Build | Load | Goodput | Read p99, s | Slowest refusal after second 5, s | Unknown outcomes | Recovery, s |
+|---|---|---|---|---|---|---|---|
+| Three storage nodes, `--cache-size 4MiB` | Before | 2 times for 20 s | 27% | 18 | 0.4 | Yes | Never |
+| | Before | 4 times for 20 s | 17% | 20 | 22 | Yes | Never |
+| | After | 2 times for 60 s | 69% | 2.3 | 4.1 | No | 3 |
+| | After | 4 times for 60 s | 80% | 2.1 | 6.2 | No | 3 |
+| One gateway | Before | 2 times for 20 s | 128% | 8.1 | None; the generator reached 200,000 open requests | No | Never |
+| | Before | 4 times for 20 s | 127% | 9.1 | The same | No | Never |
+GATEWAYROWS
+
+No run had a wrong answer. At 0.8 times the gateway's capacity nothing was refused. At 35,000 requests/s on four cores, two alternating pairs took 3.2 and 3.1 cores before, and 3.1 twice after.
+Read p99 was 18 and 29 ms before, and 17 and 27 after; write p99 was 28 and 40 ms before, and 26 and 42 after.
+
+## What stands in the way of 90%
+
+- **A refusal costs a gateway 1.6 to 2.3 µs, and an answer about 24.** Reading its sockets took 27 to 38% of the CPU at four times the capacity, and the kernel's receive alone 9%.
+  A gateway that does not read keeps its throughput, but can refuse nothing. So **the prompt refusal costs goodput where a gateway is the limit.**
+- **Lists are not refused,** so they ran at two to four times their share. With their rate held constant, one run at four times completed 30,200 requests/s instead of 22,500.
+  A list that follows the refusals of its type would let one namespace's flood refuse the lists of all others.
+- **Late refusals.** The backlog of the first 1.5 s is refused when the overload is recognized. The slowest later refusals were not traced; an overload that ends and begins again would explain them.
+  The generator records only the slowest of each second.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Refusal only on arrival | A heavy flow served its first backlog at its fair share, for up to 19 s. |
+| A worker reads for 50 ms, or for two thirds of its time, before it starts calls | Some socket was always full again, and turns outlasted the detector's intervals: 66% and 27% goodput, with refusals after 4 to 10 s. |
+| Up to 16 reads of every socket in a turn | When the machine slowed down, reading took the answers' time: 16% goodput. A turn now ends its passes after 64 full reads. |
+| An overload needs a growing queue | The limit of memory kept the queue constant at several seconds. |
+| An overload needs 2,048 queued requests | With 20 gateways that was 20 s of work, in simulated time. |
+| Equal turns for each connection and type | Hundreds of small types left pods and leases about 1% of their requests. With longer turns for a busy type they got 10 to 13%. |
+| A window that changes by a whole step for each reply | It oscillated between 64 and 1,000, and light flows timed out. |
+| A target of 200 ms at all times | A shard whose latency rose to 500 ms was refused at half its capacity. |
+| One timeout for all queued requests | `TestHeavyClientsHarmNoOther` had its ordinary update of 100 KB refused. Large values are now exempt, and a flow of up to four requests waits longer. |
+| Starting 2,000, 4,000 or 6,000 calls in a turn | 63, 80 and 83% goodput at twice the capacity. The last refused after up to 1.4 s. |
+
+## Not done
+
+- Newest-first order remains for the backlog of an outage, as `TestNewOperationsOvertakeTheBacklogOfAnOutage` requires. The retry budget, `retryingCount` and the separate window of reads remain too.
+  One window for reads and writes was not built. It would keep their ratio, but let a slow disk refuse reads.
+- A cancellation does not remove a call from a shard's queue.
+- A shard with a near leader whose commits take over a second gets a window of 64 from each gateway, where it had 1,024.
+- No run had separate machines, a cold start or kube-apiserver.
