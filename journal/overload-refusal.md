@@ -34,7 +34,13 @@ The capacity is the rate of successes during 8 s with 4,000 open requests. "Neve
 | | After | 4 times for 60 s | 80% | 2.1 | 6.2 | No | 3 |
 | One gateway | Before | 2 times for 20 s | 128% | 8.1 | None; the generator reached 200,000 open requests | No | Never |
 | | Before | 4 times for 20 s | 127% | 9.1 | The same | No | Never |
-GATEWAYROWS
+| | After | 2 times for 20 s | 63% | 1.1 | 3.3 | No | 6 |
+| | After | 4 times for 20 s | 44% | 4.8 | 7.1; the generator reached its limit | No | 8 |
+| | After | 6 times for 20 s | 38% | 4.8 | 9.2; the same | No | Never |
+
+The storage rows precede the limit of full reads and the allowance for a distant leader. The gateway's capacity was 41,700 requests/s before and 48,300 after, and in both its watches fell behind.
+Earlier builds, offered multiples of 41,300, completed 75 to 80% at two times and 42 to 56% at four. They refused within 1.0 and 1.6 s, and recovered in 1 to 4 s.
+The former goodput depends on the generator, which drops the arrivals above its limit, and on watches that got less than half of their events.
 
 No run had a wrong answer. At 0.8 times the gateway's capacity nothing was refused. At 35,000 requests/s on four cores, two alternating pairs took 3.2 and 3.1 cores before, and 3.1 twice after.
 Read p99 was 18 and 29 ms before, and 17 and 27 after; write p99 was 28 and 40 ms before, and 26 and 42 after.

@@ -1,6 +1,6 @@
 # J19: overload leaves a backlog
 
-**Found by** the project's earlier runs. **State:** fixed up to a few times the capacity, at a cost in goodput; see [the refusal of an overload](../overload-refusal.md).
+**Found by** the project's earlier runs. **State:** partly fixed, at a cost in goodput (N780); see [the refusal of an overload](../overload-refusal.md).
 A worker now empties its sockets into a fair queue. `TestOneTurnReadsAllCallsOfASocket`, `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` and
 `TestCancelledCallLeavesTheQueue` show it. The rest of this file describes the state before.
 
