@@ -30,6 +30,8 @@ The capacity is the rate of successes during 8 s with 4,000 open requests. "Neve
 |---|---|---|---|---|---|---|---|
 | Three storage nodes, `--cache-size 4MiB` | Before | 2 times for 20 s | 27% | 18 | 0.4 | Yes | Never |
 | | Before | 4 times for 20 s | 17% | 20 | 22 | Yes | Never |
+| | After | 2 times for 20 s | 81% | 2.3 | 5.2 | No | 1 |
+| | After | 4 times for 20 s | 83% | 2.1 | 4.4 | No | 4 |
 | | After | 2 times for 60 s | 69% | 2.3 | 4.1 | No | 3 |
 | | After | 4 times for 60 s | 80% | 2.1 | 6.2 | No | 3 |
 | One gateway | Before | 2 times for 20 s | 128% | 8.1 | None; the generator reached 200,000 open requests | No | Never |
@@ -38,7 +40,7 @@ The capacity is the rate of successes during 8 s with 4,000 open requests. "Neve
 | | After | 4 times for 20 s | 44% | 4.8 | 7.1; the generator reached its limit | No | 8 |
 | | After | 6 times for 20 s | 38% | 4.8 | 9.2; the same | No | Never |
 
-The storage rows precede the limit of full reads and the allowance for a distant leader. The gateway's capacity was 41,700 requests/s before and 48,300 after, and in both its watches fell behind.
+The rows of 60 s precede the limit of full reads and the allowance for a distant leader. The gateway's capacity was 41,700 requests/s before and 48,300 after, and in both its watches fell behind.
 Earlier builds, offered multiples of 41,300, completed 75 to 80% at two times and 42 to 56% at four. They refused within 1.0 and 1.6 s, and recovered in 1 to 4 s.
 The former goodput depends on the generator, which drops the arrivals above its limit, and on watches that got less than half of their events.
 

@@ -31,6 +31,7 @@ func TestOverloadedQueueDividesItsTurnsAndRefusesOnArrival(t *testing.T) {
 	}
 	require.Equal(t, 50*servedPerStep, servedCount)
 	require.Zero(t, lateRefusalCount)
+	require.Less(t, queue.queuedCount, 6*servedPerStep, "requests that remain, against 600 ms of work")
 	require.Greater(t, servedCounts[0], servedCount/4)
 	require.Greater(t, servedCounts[smallGroupCount], servedCount/smallGroupCount/2)
 }
