@@ -24,7 +24,7 @@ const (
 	minEvictionTimeout = 50 * time.Millisecond
 	maxEvictionTimeout = 2 * time.Second
 	// A lack of CPU time can make every handshake slower than that timeout. The oldest 1/protectedDivisor of the slots therefore
-	// have protectedTimeout instead, and the others get twice as long as the finished handshakes have recently taken.
+	// have protectedTimeout instead, and the others get 1.5 times as long as the finished handshakes have recently taken.
 	protectedDivisor, protectedTimeout = 8, 5 * time.Second
 )
 
@@ -41,7 +41,7 @@ type Limiter struct {
 	// connections has the *Conn of each occupied slot, oldest first.
 	connections     list.List
 	evictionTimeout time.Duration
-	// finishDuration is a decaying maximum of the durations of the finished handshakes.
+	// finishDuration is a decaying maximum of the durations of the finished handshakes. It also decays with each eviction.
 	finishDuration time.Duration
 }
 
@@ -82,11 +82,12 @@ func (l *Limiter) tryAcquireSlot(c *Conn) time.Duration {
 		l.evictionTimeout, l.finishDuration = maxEvictionTimeout, 0
 	case l.slotCount:
 		oldest := l.findEvictionCandidate()
-		if delay := max(l.evictionTimeout, min(2*l.finishDuration, protectedTimeout)) - time.Since(oldest.startTime); delay > 0 {
+		if delay := max(l.evictionTimeout, min(l.finishDuration*3/2, protectedTimeout)) - time.Since(oldest.startTime); delay > 0 {
 			return delay
 		}
 		l.connections.Remove(oldest.element)
 		oldest.element, l.evictionTimeout = nil, max(l.evictionTimeout/2, minEvictionTimeout)
+		l.finishDuration /= 2
 		_ = oldest.Conn.Close() // Its owner may have closed it.
 	}
 	c.startTime, c.element = time.Now(), l.connections.PushBack(c)

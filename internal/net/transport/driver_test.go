@@ -175,8 +175,14 @@ func TestBlockedLoopIsNotDisconnected(t *testing.T) {
 	client := startNode(t, 1, server.address)
 	client.requireEcho(t, 2)
 	server.runOnLoop(func() {
-		client.Post(func() { client.Loop.Notify(2, &echoMessage{}) })
-		time.Sleep(stallTimeout + 2*checkInterval)
+		var c *connection
+		client.runOnLoop(func() { c = client.getLink(linkID{peer: 2}).connections[0] })
+		// The first message may be read before the receiver blocks. Each must be acknowledged.
+		for range 2 {
+			c.silentCheckCount.Store(1)
+			client.Post(func() { client.Loop.Notify(2, &echoMessage{}) })
+			assert.Eventually(t, func() bool { return c.silentCheckCount.Load() == 0 }, testTimeout, time.Millisecond)
+		}
 	})
 	client.requireEcho(t, 2)
 	require.Zero(t, client.Statistics.DisconnectCount.Load()+server.Statistics.DisconnectCount.Load())
