@@ -36,7 +36,7 @@ hundredth of one while the others retry. By [the idle cost of a node](full-size-
 | Nodes, CPUs, reads/s | 91f6ae7a | With the fixes |
 |---|---|---|
 | 102, 4, 3,000 and 12,000 | Only writes on the killed gateways fail. The longest request takes 1.7 and 3.6 s. | Not run |
-| 162, 2, 1,800 | No recovery within 3 minutes of the return, with about 55 failed handshakes a second | No recovery within 80 s, with about 50 a second. Its backlog began while the zone was down, for an unknown reason. |
+| 162, 2, 1,800 | No recovery within 3 minutes of the return, with about 55 failed handshakes a second | No recovery within 80 s, with about 50 a second. Its backlog began while the zone was down, for an unknown reason. Four of six gateways then withdrew for a lack of CPU time. Most failed handshakes were with the restarted coordinator. |
 
 Forming those 162 nodes on two CPUs showed N791. The catalog was founded after about 45 s on 91f6ae7a, after 105 s with only the bound on the handshakes' CPUs, and after 35 s
 with the fix of N791. Protecting half of the slots instead took as long, but slowed the eviction of stalled connections beyond its test's limit.
@@ -51,6 +51,7 @@ with the fix of N791. Protecting half of the slots instead took as long, but slo
 |---|---|---|---|---|
 | 91f6ae7a | 15 | 0 | 4,200, rising to 12,000 | 0 |
 | With the detector | 15 | 1, until the fault's end | 18 to 33 | 92 writes, at the withdrawal |
+| With the detector, and the later refusal of overloads | 10 | 1, after 11 s, so the script fails | 330 to 3,100 until then, and 25 to 43 afterwards | 1,309 |
 | With the detector | 6 | 0 | 87 to 230 | 0 |
 | With the detector, all three gateways starved | 15 | 0 | 4,100, rising to 13,000 | 135,000 |
 

@@ -12,7 +12,7 @@ func ReadCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// ProcessCPU implements health.CPU for this process.
+// ProcessCPU measures the CPU time of this process.
 type ProcessCPU struct{}
 
 // GetTime returns ReadCPUTime.

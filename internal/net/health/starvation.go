@@ -7,7 +7,7 @@ import (
 )
 
 // A starvationDetector tells whether the machine withholds CPU time from the process, from the lateness of a timer. A loop
-// that is late through its own work uses a whole CPU, and would pass that work to the next gateway with its clients.
+// that is late through its own work uses a whole CPU or its quota, and would pass that work to the next gateway with its clients.
 //
 //	running  The initial state.
 //	starved  The timer is late by starvedLateness on average, counting only samples in which the process used little CPU time.
@@ -23,11 +23,11 @@ const (
 	maxCountedLateness = 100 * time.Millisecond
 	// Each sample has the weight 1/latenessSampleCount in the moving averages.
 	latenessSampleCount = 16
-	// minBusyCPUPercent is the share of one CPU that a process which gets all its CPU time reaches when it is never idle.
+	// minBusyCPUPercent is the share of one CPU, or of a smaller quota, that a process which gets all its CPU time reaches when it is never idle.
 	minBusyCPUPercent = 70
 
 	probeDuration, probeInterval = 200 * time.Millisecond, time.Second
-	// maxProbePeriod ends the probes of a process whose quota is simply small.
+	// maxProbePeriod ends the probes of a process whose limit is unknown to it.
 	maxProbePeriod = 5 * time.Minute
 )
 
@@ -35,6 +35,8 @@ const (
 type CPU interface {
 	// GetTime returns the CPU time of all threads.
 	GetTime() time.Duration
+	// GetQuotaPercent returns the percentage of one CPU that the process is allowed to use, at most 100.
+	GetQuotaPercent() int64
 	// Compute keeps one thread busy for duration, and returns the percentage of one CPU that the process got meanwhile.
 	Compute(duration time.Duration) int64
 }
@@ -79,9 +81,16 @@ func (d *starvationDetector) getCPUTime() time.Duration {
 	return d.cpu.GetTime()
 }
 
+func (d *starvationDetector) getBusyCPUPercent() int64 {
+	if d.cpu == nil {
+		return minBusyCPUPercent
+	}
+	return minBusyCPUPercent * d.cpu.GetQuotaPercent() / 100
+}
+
 func (d *starvationDetector) addSample(lateness time.Duration, cpuPercent int64) {
 	d.lateness += (lateness - d.lateness) / latenessSampleCount
-	if d.cpuPercent += (cpuPercent - d.cpuPercent) / 4; cpuPercent >= minBusyCPUPercent {
+	if d.cpuPercent += (cpuPercent - d.cpuPercent) / 4; lateness >= busyLateness && cpuPercent >= d.getBusyCPUPercent() {
 		lateness = 0
 	}
 	d.withheldLateness += (lateness - d.withheldLateness) / latenessSampleCount
@@ -96,7 +105,7 @@ func (d *starvationDetector) runProbe() {
 		return
 	}
 	if d.probeStartTime == 0 {
-		d.probeStartTime, d.requiredCPUPercent = now, min(2*d.cpuPercent, minBusyCPUPercent)
+		d.probeStartTime, d.requiredCPUPercent = now, min(2*d.cpuPercent, d.getBusyCPUPercent())
 	}
 	if now >= d.nextProbeTime {
 		var cpuPercent int64

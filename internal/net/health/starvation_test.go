@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 
 // fakeCPU uses usedPercent of one CPU, and a probe gets availablePercent.
 type fakeCPU struct {
-	node                          *world.Node
-	usedPercent, availablePercent int64
+	node                                        *world.Node
+	usedPercent, availablePercent, quotaPercent int64
 }
+
+func (c *fakeCPU) GetQuotaPercent() int64 { return cmp.Or(c.quotaPercent, 100) }
 
 func (c *fakeCPU) GetTime() time.Duration {
 	return c.node.GetTime() * time.Duration(c.usedPercent) / 100
@@ -36,10 +39,12 @@ func startDetector(t *testing.T, cpu *fakeCPU) (w *world.World, d *starvationDet
 }
 
 func TestProcessThatIsLateThroughItsOwnWorkIsNotStarved(t *testing.T) {
-	_, d, runWithPauses := startDetector(t, &fakeCPU{usedPercent: 100})
-	runWithPauses(time.Minute)
-	require.False(t, d.isStarved)
-	require.True(t, d.isBusy())
+	for _, quotaPercent := range []int64{100, 25} {
+		_, d, runWithPauses := startDetector(t, &fakeCPU{usedPercent: quotaPercent, quotaPercent: quotaPercent})
+		runWithPauses(time.Minute)
+		require.False(t, d.isStarved)
+		require.True(t, d.isBusy())
+	}
 }
 
 func TestStarvationLastsWithoutLatenessUntilAProbePasses(t *testing.T) {
