@@ -132,3 +132,29 @@ func TestKnownIssueGrowthToFiveVotersDependsOnOneZone(t *testing.T) {
 	c.RunFor(deadNodeTimeout)
 	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{}, nil), "do not answer; start them")
 }
+
+// The drain starts by itself when the penalty ends, and gives the spare's zone two of the group's three replicas.
+func TestWaitingDrainMakesTheZoneOfItsSpareUnsafe(t *testing.T) {
+	for role, drained := range map[cluster.Role]domain.NodeID{cluster.RoleCoordinator: 2, cluster.RoleStorage: firstStorageID} {
+		t.Run(string(role), func(t *testing.T) {
+			c := startCluster(t, 1, 3)
+			require.NotEqual(t, "zone-0", c.getState().FindNode(drained).Zone)
+			spare := c.startNewNode(role, "zone-0")
+			c.stopNode(spare)
+			c.RunFor(7 * time.Second)
+			c.runCrashCycle(3*time.Second, 7*time.Second, spare)
+			c.startNode(spare)
+			c.RunFor(2 * time.Second)
+			goal := c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: drained})
+			c.RunFor(time.Second)
+			require.Zero(t, countMaxReplicas(c.getState(), spare))
+
+			status := c.GetStatus()
+			require.NoError(t, status.CheckSafeToStop())
+			require.NoError(t, status.CheckSafeToStopZone(c.getState().FindNode(drained).Zone))
+			require.ErrorContains(t, status.CheckSafeToStopZone("zone-0"), fmt.Sprint("kshard cancel --node ", drained))
+			c.waitForGoal(goal)
+			require.NotNil(t, c.findProblem(`has 2 of its 3 replicas in zone "zone-0"`))
+		})
+	}
+}

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -14,6 +15,11 @@ import (
 // listPlacementProblems describes the groups that depend on one node or one zone, and the slow nodes.
 func (r *Reporter) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, shard := range state.Shards {
+		if node, zones := r.findWaitingDrain(state, shard); len(zones) > 0 {
+			problems = append(problems, admin.Problem{IsAdvisory: true, UnsafeZones: zones, Description: fmt.Sprintf(
+				"%s can come to depend on any of the zones %q when its replica leaves the draining node %d; finish that drain, or run `kshard cancel --node %[3]d`",
+				monitor.NameGroup(shard.ID), zones, node)})
+		}
 		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
 		switch zone, count := r.findZoneViolation(state, shard); {
 		case voterCount < cluster.MinRedundantCount:
@@ -43,6 +49,27 @@ func (r *Reporter) listPlacementProblems(state *cluster.State, types []admin.Typ
 		}
 	}
 	return problems
+}
+
+// findWaitingDrain returns a draining node with a voter of shard, and the zones whose share of the voters that drain can raise.
+// An obstacle such as a spare's penalty ends by itself, so the replacement may start right after status has answered.
+func (r *Reporter) findWaitingDrain(state *cluster.State, shard cluster.Shard) (draining domain.NodeID, zones []string) {
+	members := r.Nodes.ListMembers(state, shard, nil)
+	index := slices.IndexFunc(members, func(member placement.Node) bool { return state.FindNode(member.ID).IsDraining })
+	if index < 0 || shard.IsReconfiguring() {
+		return 0, nil
+	}
+	hosts := r.Nodes.ListSpareNodes(state, shard)
+	if shard.ID == domain.CatalogShard && len(members) > cluster.MinRedundantCount { // It may shrink instead.
+		hosts = append(hosts, members...)
+	}
+	for _, host := range hosts {
+		if host.Zone != "" {
+			zones = append(zones, host.Zone)
+		}
+	}
+	slices.Sort(zones)
+	return members[index].ID, slices.Compact(zones)
 }
 
 // listZoneProblems describes why the registered zones may differ from the real ones. Nodes can start from different cluster files.
