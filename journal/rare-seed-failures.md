@@ -145,3 +145,14 @@ so they took a round each, and the check's write stalled for 19 s. With the limi
 Under smaller limits, a slow core now starts only after the gateways' backlogs have drained.
 
 Wrong guesses: raising the leader's backlog, and then its share of memory too, let the seed pass, but the writes still took a round each.
+
+## Three seeds with shifted thresholds
+
+A new draw in `internal/base/tuning` gave each seed other thresholds at a4af702e, and three tests failed. 04f0b433 moved that draw, so they repeat only at a4af702e.
+Each passes there with its fix.
+
+| Test and seed | Trace | Fix |
+|---|---|---|
+| `TestClusterSurvivesEachStopThatStatusAllows`, 50 | A drain waited for a spare's penalty, and moved a catalog voter into a zone 1.1 s after status had allowed its stop. | [N860](bugs/N860-safe-just-before-a-waiting-drain.md) |
+| `TestLateFillAfterALostMajorityIsRefused`, 17 | The test cuts a gateway off at its first write, which it expected within 1 s. The network delays 3% of the messages by up to 1 s, and the fill had not written when the recovery finished. The trigger fired on a later write of a client, after the test had undone the partition. | The test waits for the partition. |
+| `TestContinuousRangeDeletionsStarveNoListOrMove`, 3 | No deletion held the move back: both attempts fenced their source within 0.6 s, and were aborted when the confirmation took 500 ms. After the first fence, the destination sent no request while it awaited a late reply to a continuation. After the second, the last chunk left the source 460 ms late. The test tries once in 30 s. | N820 (cd2ccaa0) |

@@ -334,3 +334,9 @@ These follow [the change of mechanism](reported-stalls.md). No other model has c
 | `TestKnownIssueRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` | Now a plain test. Each node stays down for 0.5 s instead of no time, and `dropLargeMessages` lets a machine without a process refuse a large message, as a real one does. |
 | `TestKnownIssueGatewayWithShortPausesKeepsItsClients` | Its pauses are a case of `TestThrottledGatewayWithdrawsOnce`, which also requires a single withdrawal and the return. |
 | `TestKnownIssueBulkMessageIsLostAfterAFirewallSilencesItsConnection` | Now a plain test, without the failed dial that started the peer's bypass. |
+
+## Feeds and shifted seeds
+
+| Test | Change |
+|---|---|
+| `TestLateFillAfterALostMajorityIsRefused` | Stricter: after its sleep of 1 s, it waits until the gateway has been cut off. A slower fill skipped the case, and left a trigger that later cut the gateway off for good ([the trace](rare-seed-failures.md#three-seeds-with-shifted-thresholds)). |

@@ -106,7 +106,8 @@ func (w *lossyWorkload) startFill(task *eventloop.Task) (ingest.Request, []keysp
 // checkLateFill cuts off a gateway in the middle of a Fill call. Another one finishes the recovery, with the objects or
 // without them, and clients delete the keys. The first gateway then reaches the shard before the catalog.
 func (w *lossyWorkload) checkLateFill(task *eventloop.Task, fill ingest.Request, spans []keyspace.Span) {
-	staleGateway, undoPartition := w.listMachines(cluster.RoleGateway)[1], func() {}
+	staleGateway := w.listMachines(cluster.RoleGateway)[1]
+	var undoPartition func()
 	w.network.triggers = append(w.network.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
 		_, isWrite := message.(*wire.WriteRequest)
 		if isWrite && from == staleGateway.ID {
@@ -116,6 +117,7 @@ func (w *lossyWorkload) checkLateFill(task *eventloop.Task, fill ingest.Request,
 	})))
 	task.Loop.StartTask(func(task *eventloop.Task) { _, _ = w.sendDataCall(task, staleGateway.process, fill) })
 	task.Sleep(time.Second)
+	w.waitUntil(task, "the first write of the fill", func() bool { return undoPartition != nil })
 	if w.drawChance(0.5) {
 		w.requireDataCall(task, fill)
 	}
