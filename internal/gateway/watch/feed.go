@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/valuecache"
 )
 
 const (
@@ -47,7 +48,7 @@ type feed struct {
 	// below through.
 	through    domain.Revision
 	hasStarted bool
-	values     valueCache
+	values     valuecache.Cache
 
 	// id and node are zero between subscriptions.
 	id   uint64
@@ -105,7 +106,7 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 }
 
 func (h *Hub) addFeed(route keyspace.Route, isWidened bool) *feed {
-	f := &feed{hub: h, route: route, isWidened: isWidened, values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
+	f := &feed{hub: h, route: route, isWidened: isWidened, values: valuecache.Cache{From: 1}, lastUsefulTime: h.loop.GetTime()}
 	f.indexEntry, f.widerSpanCount = h.feedIndex.Insert(route.Span, f), uint8(len(h.listWiderRoutes(route)))
 	h.feeds = append(h.feeds, f)
 	h.watchMemory.feeds.Add(wire.GetFeedCost(route.Span))
@@ -119,8 +120,8 @@ func (f *feed) close() {
 		f.unsubscribe()
 		f.hub.feedIndex.Remove(f.indexEntry)
 		f.hub.watchMemory.feeds.Add(-wire.GetFeedCost(f.route.Span))
-		f.hub.cachedValues.Add(-f.values.size)
-		f.values = valueCache{}
+		f.hub.cachedValues.Add(-f.values.Size)
+		f.values = valuecache.Cache{}
 	}
 }
 
@@ -160,7 +161,7 @@ func (f *feed) endSubscription(node domain.NodeID, id uint64) {
 func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.NotifyOverPath(f.node, &wire.Subscribe{
-		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, CachedFrom: f.values.from, IsMerged: f.isMerged,
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, CachedFrom: f.values.From, IsMerged: f.isMerged,
 		WiderSpanCount: f.widerSpanCount,
 	})
 }
@@ -231,9 +232,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	for len(events) > 0 && events[0].Current.ModRevision <= f.through {
 		events = events[1:]
 	}
-	h.cachedValues.Add(-f.values.size)
-	missing := f.values.completeEvents(events)
-	h.cachedValues.Add(f.values.size)
+	h.cachedValues.Add(-f.values.Size)
+	missing := f.values.CompleteEvents(events)
+	h.cachedValues.Add(f.values.Size)
 	switch {
 	case missing > 0 && !failpoint.IsEnabled("omitted-previous-value-stays-empty"):
 		f.addGap(update.Through, missing)
@@ -272,7 +273,7 @@ func (f *feed) addGap(through, missing domain.Revision) {
 	if f.through == 0 {
 		return
 	}
-	if f.hub.statistics.FeedGaps++; missing >= f.values.from {
+	if f.hub.statistics.FeedGaps++; missing >= f.values.From {
 		f.retireValues(missing + 1)
 	} else {
 		f.sendSubscribe() // The last one may be lost.

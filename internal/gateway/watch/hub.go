@@ -178,7 +178,7 @@ type Hub struct {
 	statistics   Statistics
 	// buffers is the parent of the budgets of events, cached values and sources. It has no limit of its own.
 	buffers *flowcontrol.Budget
-	// eventMemory is charged by events, and cachedValues by the valueCache of each feed and by the cache of attributes.
+	// eventMemory is charged by events, and cachedValues by the valuecache.Cache of each feed and by the cache of attributes.
 	eventMemory, cachedValues *flowcontrol.Budget
 	events                    *merge.Pool
 	// unread is the parent of each stream's window. It counts each of sharedEvents once.
@@ -355,7 +355,7 @@ func (h *Hub) runMaintenance() {
 			f.close()
 			replacementCount++
 		default:
-			f.values.runMaintenance()
+			f.values.RunMaintenance()
 			f.checkSubscription(now)
 			f.checkActivity(now)
 		}

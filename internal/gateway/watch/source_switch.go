@@ -48,7 +48,7 @@ func (f *feed) startSourceSwitch(node domain.NodeID, isOptional bool) {
 	h := f.hub
 	f.sourceSwitch = &sourceSwitch{id: h.registerFeed(f), node: node, startTime: h.loop.GetTime()}
 	h.loop.NotifyOverPath(node, &wire.Subscribe{
-		Target: wire.Target{Shard: f.route.Shard}, Feed: f.sourceSwitch.id, Span: f.route.Span, IsOptional: isOptional, CachedFrom: f.values.from, IsMerged: f.isMerged,
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.sourceSwitch.id, Span: f.route.Span, IsOptional: isOptional, CachedFrom: f.values.From, IsMerged: f.isMerged,
 		WiderSpanCount: f.widerSpanCount,
 	})
 }
