@@ -27,6 +27,7 @@ type Values struct {
 	Tick        Tick
 	Watches     Watches
 	Deletions   Deletions
+	FeedGaps    FeedGaps
 }
 
 // NewDefault returns the production values.
@@ -49,6 +50,7 @@ func DrawValues(random *rand.Rand) Values {
 		Tick:        drawTick(random),
 		Watches:     drawWatches(random),
 		Deletions:   drawDeletions(random),
+		FeedGaps:    drawFeedGaps(random),
 	}
 }
 

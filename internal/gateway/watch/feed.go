@@ -44,11 +44,12 @@ type feed struct {
 	widerSpanCount uint8
 	// waiters are the sources whose topics merge again at the next update.
 	waiters []*source
-	// through never decreases. Each source has received all its events that are above its minEnd and at or
-	// below through.
-	through    domain.Revision
-	hasStarted bool
-	values     valuecache.Cache
+	// through is the revision that the subscriptions have reached. Each source has received all its events or gaps that are
+	// above its minEnd and at or below published. Neither decreases.
+	through, published domain.Revision
+	backlog            *feedBacklog
+	hasStarted         bool
+	values             valuecache.Cache
 
 	// id and node are zero between subscriptions.
 	id   uint64
@@ -118,6 +119,7 @@ func (f *feed) close() {
 	if !f.isClosed {
 		f.isClosed = true
 		f.unsubscribe()
+		f.cancelBacklog()
 		f.hub.feedIndex.Remove(f.indexEntry)
 		f.hub.watchMemory.feeds.Add(-wire.GetFeedCost(f.route.Span))
 		f.hub.cachedValues.Add(-f.values.Size)
@@ -242,34 +244,43 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	case update.After > f.through && (!failpoint.IsEnabled("feed-gap-ignored") || f.through <= 0):
 		f.addGap(update.After, update.After)
 	}
-	f.publishEvents(events)
+	if f.backlog != nil {
+		f.addBacklogEvents(events)
+	} else {
+		f.publishEvents(events)
+	}
 	f.closed = max(f.closed, update.Closed)
 	f.advanceTo(max(update.Through, f.findBoundRevision()))
 	h.limitCachedValues()
 }
 
-// advanceTo requires that the sources have all events or gaps through revision, and wakes the waiting ones.
+// advanceTo requires that the sources or the backlog have all events or gaps through revision, and wakes the waiting ones.
 func (f *feed) advanceTo(revision domain.Revision) {
 	h := f.hub
 	if revision > f.through {
 		f.through, f.lastAdvanceTime = revision, h.loop.GetTime()
 	}
-	for _, s := range f.waiters {
-		s.isWaiting = false
-		h.markChanged(s.topic)
+	if f.backlog == nil {
+		f.published = f.through
 	}
-	clear(f.waiters)
-	f.waiters = f.waiters[:0]
+	f.wakeWaiters()
 	f.tryFinishSourceSwitch()
 	h.bounds.addFeed(f)
 	h.demands.addFeed(f)
 }
 
+func (f *feed) wakeWaiters() {
+	for _, s := range f.waiters {
+		s.isWaiting = false
+		f.hub.markChanged(s.topic)
+	}
+	clear(f.waiters)
+	f.waiters = f.waiters[:0]
+}
+
 // addGap reports that the events up to through are lost, and the cached values up to missing.
 func (f *feed) addGap(through, missing domain.Revision) {
-	for _, s := range f.sources {
-		s.requireHistory(through)
-	}
+	f.skipEvents(through)
 	if f.through == 0 {
 		return
 	}
@@ -289,7 +300,7 @@ func (f *feed) publishEvents(events []domain.Event) {
 			// A source can leave the feed only between revisions.
 			startsRevision := index == 0 || events[index-1].Current.ModRevision < current.ModRevision
 			if f.hub.extraCopyCount += extraCount; f.hub.extraCopyCount > maxExtraCopyCount && startsRevision {
-				f.through = max(f.through, current.ModRevision-1)
+				f.published = max(f.published, current.ModRevision-1)
 				matches = suspendExtraSources(matches)
 			}
 		}

@@ -84,3 +84,15 @@ func (f *feed) widenFeed() {
 		s.topic.attachSources()
 	}
 }
+
+// splitFeed closes a feed whose span now has routes. Those of a widened feed get feeds at once. Its sources would
+// otherwise open thousands of narrow ones, each with a gap of its own.
+func (f *feed) splitFeed(routes []keyspace.Route) {
+	needsWideFeeds := !f.isClosed && f.isWidened && len(f.sources) >= f.hub.loop.Tuning.FeedGaps.SourcesPerRead
+	f.close()
+	for _, route := range routes {
+		if needsWideFeeds && f.hub.findWidestFeed(route) == nil {
+			f.hub.addFeed(route, true)
+		}
+	}
+}

@@ -3,7 +3,7 @@
 // Events pass through these stages:
 //
 //   - A feed is one subscription to a replica, for a span of one shard. It may lose updates, and
-//     detects that.
+//     detects that. A feed with many sources reads the lost events once for all of them; see feedBacklog.
 //   - A source collects the events of one shard for a topic. What no feed has delivered is a gap, which it reads
 //     from stored history. That is the single remedy for old start revisions, slow clients, lost updates, failover
 //     and moves.
@@ -287,7 +287,7 @@ func (h *Hub) handleState(state *cluster.State) {
 	}
 	for _, f := range h.feeds {
 		if routes := h.getRoutes(f.route.Span); len(routes) != 1 || routes[0] != f.route {
-			f.close()
+			f.splitFeed(routes)
 		}
 	}
 	h.reattachTopics()

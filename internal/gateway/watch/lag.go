@@ -12,18 +12,18 @@ type Lag struct {
 	// History the longest time for which one of them may have been owed an event.
 	BehindCount int
 	History     time.Duration
-	// Feed is the longest wait of a feed for a subscription or for a revision to close.
+	// Feed is the longest wait of a feed for a subscription, for its backlog or for a revision to close.
 	Feed time.Duration
 }
 
 func (h *Hub) sampleLag(now time.Duration) {
 	h.sampleRevision()
 	for _, f := range h.feeds {
-		awaited := f.demand
+		awaited := max(f.demand, f.through)
 		if !f.isHealthy {
 			awaited = f.through + 1
 		}
-		f.lag.UpdateLag(now, f.through, awaited)
+		f.lag.UpdateLag(now, f.published, awaited)
 	}
 }
 

@@ -59,7 +59,7 @@ func (s *source) connect() {
 	f := h.openFeed(s.route)
 	// The data of a restore or an import has bypassed all feeds.
 	s.AddGap(h.state.IngestRevision)
-	s.FollowFeed(&f.through)
+	s.FollowFeed(&f.published)
 	s.feed, s.index, s.indexEntry = f, len(f.sources), f.sourceIndex.Insert(s.route.Span, s)
 	f.sources = append(f.sources, s)
 	if s.route == f.route {
