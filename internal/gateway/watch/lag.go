@@ -56,8 +56,5 @@ func (w *watcher) measureLag() time.Duration {
 
 // measureAge returns how long the sequencer has been known to be above revision.
 func (h *Hub) measureAge(revision domain.Revision) time.Duration {
-	if index := h.timeline.findIndexAbove(revision); index < len(h.timeline.samples) {
-		return h.loop.GetTime() - h.timeline.samples[index].time
-	}
-	return 0
+	return h.timeline.MeasureAge(revision, h.loop.GetTime())
 }

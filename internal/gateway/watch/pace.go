@@ -95,8 +95,8 @@ func (w *watcher) getCatchUpRate(now writeCount) float64 {
 	}
 	pastRate := now.getRateSince(w.pace.creation)
 	if last := len(log.Events) - 1; last > 0 {
-		startTime, isKnown := h.timeline.estimateTime(log.GetRevision(0), now.time)
-		if endTime, _ := h.timeline.estimateTime(log.GetRevision(last)-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
+		startTime, isKnown := h.timeline.EstimateTime(log.GetRevision(0), now.time)
+		if endTime, _ := h.timeline.EstimateTime(log.GetRevision(last)-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
 			pastRate = 2*float64(log.GetOffset(last)-log.GetOffset(0))/(endTime-startTime).Seconds() - w.topic.writes.rate
 		}
 	}
