@@ -25,6 +25,8 @@ const (
 	// maxExtraCopyCount further copies. That bounds the duration and the memory of a turn of the loop.
 	guaranteedCopyCount = 16
 	maxExtraCopyCount   = 1 << 16
+	// The caches of all feeds may take 1/cacheBufferShare of Options.BufferBytes. Above that, each retires its oldest entries.
+	cacheBufferShare = 4
 )
 
 // feed keeps a subscription to some replica of route.Shard and hands each event to the topics
@@ -244,11 +246,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	case update.After > f.through && (!failpoint.IsEnabled("feed-gap-ignored") || f.through <= 0):
 		f.addGap(update.After, update.After)
 	}
-	if f.backlog != nil {
-		f.addBacklogEvents(events)
-	} else {
-		f.publishEvents(events)
-	}
+	f.deliverEvents(events)
 	f.closed = max(f.closed, update.Closed)
 	f.advanceTo(max(update.Through, f.findBoundRevision()))
 	h.limitCachedValues()
@@ -288,6 +286,25 @@ func (f *feed) addGap(through, missing domain.Revision) {
 		f.retireValues(missing + 1)
 	} else {
 		f.sendSubscribe() // The last one may be lost.
+	}
+}
+
+// retireValues tells the replica to send the previous values below from again.
+func (f *feed) retireValues(from domain.Revision) {
+	isRaised := from > f.values.From
+	f.hub.cachedValues.Add(-f.values.Size)
+	f.values.RetireEntries(from)
+	f.hub.cachedValues.Add(f.values.Size)
+	if isRaised && f.node != 0 {
+		f.sendSubscribe()
+	}
+}
+
+func (h *Hub) limitCachedValues() {
+	for h.cachedValues.GetHeadroom() < 0 {
+		for _, f := range h.feeds {
+			f.retireValues(f.values.FindRetirementRevision())
+		}
 	}
 }
 

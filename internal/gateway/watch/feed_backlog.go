@@ -1,12 +1,11 @@
 package watch
 
 import (
-	"unsafe"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
 )
 
 const (
@@ -20,26 +19,23 @@ const (
 //
 // Invariants:
 //   - Without a backlog, feed.published equals feed.through between two updates.
-//   - With one, the feed lacks the events in (feed.published, gapEnd], and holds all those in (gapEnd, feed.through].
-//   - The events are charged to Hub.events.Unmerged.
+//   - With one, the feed lacks the events above feed.published up to GetGapEnd, and holds all later ones up to feed.through.
 //
 // The sources get the rest of the gap if a read fails, or once their own reads would have been faster.
 type feedBacklog struct {
-	gapEnd domain.Revision
-	events []domain.Event
-	size   int64
-	task   *eventloop.Task
+	merge.Backlog
+	task *eventloop.Task
 }
 
 // skipEvents reports that the subscription has skipped the events up to through.
 func (f *feed) skipEvents(through domain.Revision) {
 	if f.backlog != nil {
-		f.extendBacklogGap(through)
+		f.backlog.ExtendGap(through)
 	} else if after := f.findSharedGapStart(); after >= through {
 		f.publishGap(through)
 	} else {
 		f.publishGap(after)
-		f.backlog = &feedBacklog{gapEnd: through}
+		f.backlog = &feedBacklog{Backlog: f.hub.events.NewBacklog(through)}
 		f.backlog.task = f.hub.loop.StartTask(f.readBacklog)
 	}
 }
@@ -69,33 +65,24 @@ func (f *feed) publishGap(through domain.Revision) {
 	}
 }
 
-// extendBacklogGap discards the backlog's events. One read can then cover all gaps so far.
-func (f *feed) extendBacklogGap(through domain.Revision) {
-	b := f.backlog
-	f.hub.events.Unmerged.Add(-b.size)
-	b.gapEnd, b.events, b.size = max(b.gapEnd, through), nil, 0
-}
-
-// addBacklogEvents keeps events until the gap is filled. Without spare memory, they become part of the gap.
-func (f *feed) addBacklogEvents(events []domain.Event) {
-	h, b := f.hub, f.backlog
-	if len(events) == 0 {
-		return
-	}
-	_, size := measureEvents(events)
-	size += int64(len(events)) * int64(unsafe.Sizeof(events[0]))
-	h.events.Unmerged.Add(size)
-	if b.events, b.size = append(b.events, events...), b.size+size; b.size > h.options.BufferBytes/backlogBufferShare || !h.hasSpareMemory() {
-		f.extendBacklogGap(events[len(events)-1].Current.ModRevision)
+// deliverEvents publishes the events of an update, or keeps them until the gap is filled.
+func (f *feed) deliverEvents(events []domain.Event) {
+	switch h := f.hub; {
+	case f.backlog == nil:
+		f.publishEvents(events)
+	case h.hasSpareMemory():
+		f.backlog.AddEvents(events, h.options.BufferBytes/backlogBufferShare)
+	default:
+		f.backlog.AddEvents(events, 0)
 	}
 }
 
 func (f *feed) readBacklog(task *eventloop.Task) {
 	h, b := f.hub, f.backlog
 	// truncatedCount is the number of truncated replies since the last complete one.
-	for truncatedCount := 0; f.published < b.gapEnd && truncatedCount < len(f.sources)/h.loop.Tuning.FeedGaps.SourcesPerRead; {
+	for truncatedCount := 0; f.published < b.GetGapEnd() && truncatedCount < len(f.sources)/h.loop.Tuning.FeedGaps.SourcesPerRead; {
 		request := wire.ChangesRequest{
-			Span: f.route.Span, After: f.published, Through: b.gapEnd, Closed: b.gapEnd, CompactRevision: h.state.CompactRevision,
+			Span: f.route.Span, After: f.published, Through: b.GetGapEnd(), Closed: b.GetGapEnd(), CompactRevision: h.state.CompactRevision,
 			MaxBytes: min(int64(len(f.sources))*backlogReplyBytesPerSource, maxBacklogReplyBytes), IsUrgent: true,
 		}
 		h.statistics.HistoryReads++
@@ -112,17 +99,16 @@ func (f *feed) readBacklog(task *eventloop.Task) {
 		f.published = min(reply.Through, request.Through)
 		f.wakeWaiters()
 	}
-	h.events.Unmerged.Add(-b.size)
 	f.backlog = nil
-	f.publishGap(b.gapEnd)
-	f.publishEvents(b.events)
+	f.publishGap(b.GetGapEnd())
+	f.publishEvents(b.TakeEvents())
 	f.advanceTo(f.through)
 }
 
 // cancelBacklog releases the backlog of a closed feed, whose sources then end at published.
 func (f *feed) cancelBacklog() {
 	if f.backlog != nil {
-		f.extendBacklogGap(f.through)
+		f.backlog.ExtendGap(f.through)
 		f.backlog.task.Cancel()
 	}
 }
