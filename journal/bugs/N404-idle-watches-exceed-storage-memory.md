@@ -8,5 +8,5 @@
 - **Rejected:** a budget at the replica, because a refused feed leaves its watches silent. A first attempt widened only types with 64 feeds, but `CountOverlaps` omits single keys.
 - **Cost:** from about 7,500 feeds, a gateway receives all events of the widened part, and a move of any of its keys interrupts that feed. The feed stays wide while it has over four sources.
   The bound is per gateway, so a node's feeds still grow with the number of gateways ([N473](N473-watches-on-many-gateways-exceed-storage-memory.md)).
-  A gap in a wide feed delays all its watches ([N471](N471-unwatched-move-stalls-widened-feed.md), [N472](N472-unwatched-deletes-stall-widened-feed.md)).
+  A gap in a wide feed delayed all its watches ([N471](N471-unwatched-move-stalls-widened-feed.md), [N472](N472-unwatched-deletes-stall-widened-feed.md)).
 - **Test:** `TestDisjointWatchesShareFeedsAboveTheMemoryLimit` in `internal/gateway/watch`.

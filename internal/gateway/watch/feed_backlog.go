@@ -10,7 +10,7 @@ import (
 
 const (
 	// The byte limit of a backlog's read is proportional to the feed's sources, whose number thus bounds all those reads.
-	backlogReplyBytesPerSource, maxBacklogReplyBytes = 128, 2 << 20
+	backlogReplyBytesPerSource = 128
 	// A backlog's events may take 1/backlogBufferShare of Options.BufferBytes.
 	backlogBufferShare = 16
 )
@@ -83,7 +83,7 @@ func (f *feed) readBacklog(task *eventloop.Task) {
 	for truncatedCount := 0; f.published < b.GetGapEnd() && truncatedCount < len(f.sources)/h.loop.Tuning.FeedGaps.SourcesPerRead; {
 		request := wire.ChangesRequest{
 			Span: f.route.Span, After: f.published, Through: b.GetGapEnd(), Closed: b.GetGapEnd(), CompactRevision: h.state.CompactRevision,
-			MaxBytes: min(int64(len(f.sources))*backlogReplyBytesPerSource, maxBacklogReplyBytes), IsUrgent: true,
+			MaxBytes: min(int64(len(f.sources))*backlogReplyBytesPerSource, wire.MaxPageBytes), IsUrgent: true,
 		}
 		h.statistics.HistoryReads++
 		reply, readSpan := h.readChanges(task, request)
