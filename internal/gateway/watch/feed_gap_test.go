@@ -82,6 +82,12 @@ func TestGapOfAWidenedFeedDelaysNoEvent(t *testing.T) {
 		"move of watched keys":   func(g *gapTest) { g.moveNamespace(1, 2, time.Millisecond) },
 		"skipped unwatched key":  func(g *gapTest) { g.skipCommit(getNamespacePrefix(unwatchedNamespace)) },
 		"skipped watched key":    func(g *gapTest) { g.skipCommit(g.keys[len(g.keys)-1]) },
+		"move of the only feed": func(g *gapTest) {
+			g.RunFor(40 * time.Second)
+			require.Equal(g.t, 1, g.hub.GetStatistics().Feeds)
+			g.hub.statistics.HistoryReads = 0
+			g.moveNamespace(unwatchedNamespace, 2, time.Millisecond)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
