@@ -118,22 +118,27 @@ func (h *Hub) closeUnusedTopics() {
 			spans = append(spans, t.span)
 		}
 	}
-	isUnused := func(t *topic) bool { return !t.isIdle && len(t.watchers) == 0 }
 	for _, span := range spans {
 		mergeTopics(h.topicsBySpan[span])
 		h.combinePasses(h.topicsBySpan[span])
-		if h.topicsBySpan[span] = slices.DeleteFunc(h.topicsBySpan[span], isUnused); len(h.topicsBySpan[span]) == 0 {
-			delete(h.topicsBySpan, span)
-		}
 	}
-	for _, t := range h.listActiveTopics() {
-		if isUnused(t) {
-			t.releaseMemory()
-		} else {
-			t.probeWaitingWatchers()
+	// The steps above may have ended the idle state of topics outside spans. No watcher moves until both tables have lost the unused ones.
+	isUnused, isSpanVisited := func(t *topic) bool { return !t.isIdle && len(t.watchers) == 0 }, map[keyspace.Span]bool{}
+	for _, t := range h.topics {
+		if !isUnused(t) {
+			continue
+		}
+		if t.releaseMemory(); !isSpanVisited[t.span] {
+			isSpanVisited[t.span] = true
+			if h.topicsBySpan[t.span] = slices.DeleteFunc(h.topicsBySpan[t.span], isUnused); len(h.topicsBySpan[t.span]) == 0 {
+				delete(h.topicsBySpan, t.span)
+			}
 		}
 	}
 	h.topics = slices.DeleteFunc(h.topics, isUnused)
+	for _, t := range h.listActiveTopics() {
+		t.probeWaitingWatchers()
+	}
 }
 
 // sortByStart puts a prefix before the prefixes and keys inside it, which can then share its feeds.
