@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch/merge"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch/valuecache"
 )
 
 const (
@@ -95,7 +96,7 @@ func (f *feed) readBacklog(task *eventloop.Task) {
 			truncatedCount = 0
 		}
 		h.statistics.HistoryEvents += uint64(len(reply.Events))
-		f.publishEvents(reply.Events)
+		f.publishEvents(valuecache.CloneValues(reply.Events))
 		f.published = min(reply.Through, request.Through)
 		f.wakeWaiters()
 	}

@@ -148,3 +148,14 @@ func TestBacklogOfAFeedStaysWithinItsShareOfMemory(t *testing.T) {
 	g.requireEvents(10 * time.Second)
 	require.Less(t, g.hub.GetStatistics().HistoryReads, uint64(10))
 }
+
+// The values of a real reply share its buffer, as those of the model share m.value.
+func TestEventOfABacklogRetainsNoReply(t *testing.T) {
+	g := startGapTest(t, 400, Options{}, typeSpan)
+	g.skipCommit(g.keys[0])
+	g.put(unwatchedNamespace)
+	g.requireEvents(2 * g.readDelay)
+	events := g.hub.topicsBySpan[keyspace.NewKeySpan(g.keys[0])][0].Log.Events
+	require.Len(t, events, 1)
+	require.NotSame(t, &g.value[0], &events[0].Current.Value[0])
+}

@@ -90,3 +90,12 @@ func (c *Cache) FindRetirementRevision() domain.Revision {
 	}
 	return c.revisions[first+(len(c.revisions)-first)/retiredShare] + 1
 }
+
+// CloneValues replaces the values of events by copies, which retain no other part of their message. It returns events.
+func CloneValues(events []domain.Event) []domain.Event {
+	for index := range events {
+		current, previous := &events[index].Current, &events[index].Previous
+		current.Value, previous.Value = bytes.Clone(current.Value), bytes.Clone(previous.Value)
+	}
+	return events
+}
