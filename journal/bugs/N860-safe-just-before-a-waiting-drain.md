@@ -10,4 +10,5 @@
 - **Fix:** while a group has a voter on a draining node, status reports an advisory problem whose `unsafe_zones` are those of the group's spares. If the catalog can shrink instead, they include those of its voters.
 - **Rejected by reasoning:** the delay of N753 would protect only a stop within 4 s, whereas this drain leaves the group dependent on the zone for good.
 - **Cost:** `--wait-until-safe --zone` fails for those zones until the drain has ended or is cancelled. Stops of single nodes are allowed as before.
+- **On real processes,** with a spare in zone a that had crashed three times, `--wait-until-safe --zone a` succeeded during the waiting drain before the fix, and fails with it. The penalty outlasted that run.
 - **Test:** `TestWaitingDrainMakesTheZoneOfItsSpareUnsafe`, for the catalog and for a shard. Seed 50 passes at a4af702e with this fix.
