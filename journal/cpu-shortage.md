@@ -45,6 +45,8 @@ with the fix of N791. Protecting half of the slots instead took as long, but slo
 
 ## Gateways
 
+The detector of this section (a35e3143) [was removed again](bugs/D35-starved-gateway-keeps-its-clients.md). The runs above with the last fixes still had it.
+
 `starved-gateway`: one of three gateways shares a CPU with busy loops for 30 s, under 35,000 requests/s.
 
 | Build | Busy loops | Withdrawals | Read p99 from 5 s into the fault, ms | Failed requests |

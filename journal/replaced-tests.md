@@ -332,7 +332,6 @@ These follow [the change of mechanism](reported-stalls.md). No other model has c
 | `TestBlockedLoopIsNotDisconnected` | A block of 4.4 s can no longer close the connection. The test now waits for two acknowledgements during the block. |
 | `TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements` | Its peer is silent for 3 s instead of 2. |
 | `TestKnownIssueRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` | Now a plain test. Each node stays down for 0.5 s instead of no time, and `dropLargeMessages` lets a machine without a process refuse a large message, as a real one does. |
-| `TestKnownIssueGatewayWithShortPausesKeepsItsClients` | Its pauses are a case of `TestThrottledGatewayWithdrawsOnce`, which also requires a single withdrawal and the return. |
 | `TestKnownIssueBulkMessageIsLostAfterAFirewallSilencesItsConnection` | Now a plain test, without the failed dial that started the peer's bypass. |
 
 ## Feeds and shifted seeds

@@ -138,3 +138,14 @@ func TestTwoOfThreeNodesServeAfterAPowerLoss(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
 }
+
+func TestKnownIssueGatewayWithShortPausesKeepsItsClients(t *testing.T) {
+	var violation error
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		defer startPauses(task, c.gateways[0], 100*time.Millisecond).Stop()
+		if !c.pollUntil(task, recoveryTimeout, func() bool { return isWithdrawn(c.gateways[0]) }) {
+			violation = errors.New("the throttled gateway has not withdrawn")
+		}
+	})
+	knownissue.ExpectFailure(t, violation, "has not withdrawn")
+}

@@ -13,7 +13,7 @@ const (
 	// Under an unchanging fault, reactions must end within settleTimeout. The check then lasts for settledDuration.
 	settleTimeout    = 30 * time.Second
 	settledDuration  = 20 * time.Second
-	countWithdrawals = "log: gateway sheds its clients"
+	countWithdrawals = "log: gateway is cut off and sheds its clients"
 	countSettlings   = "lasting faults under which the cluster settled"
 
 	countBalancingTransfers = "log: balancing the leaders"

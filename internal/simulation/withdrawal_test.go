@@ -280,7 +280,7 @@ func startPauses(task *eventloop.Task, m *machine, pause time.Duration) *eventlo
 }
 
 func TestThrottledGatewayWithdrawsOnce(t *testing.T) {
-	for _, pause := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
 		result := runOnTopology(t, func(c topology, task *eventloop.Task) {
 			throttled := c.gateways[0]
 			pauses := startPauses(task, throttled, pause)

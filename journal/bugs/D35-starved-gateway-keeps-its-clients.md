@@ -1,17 +1,26 @@
 # D35: a gateway that is starved of CPU time keeps its clients
 
-**Found by** two [runs on separate machines](../full-size-runs.md), which failed 1.6M and 3.8M requests. **State:** open. The fix below passed its script, which fails again on a later build.
+**Found by** two [runs on separate machines](../full-size-runs.md), which failed 1.6M and 3.8M requests. **State:** open. One fix was built and removed again.
 
 - **The original runs** had generators with one endpoint. Their gateway did shed its clients, repeatedly, and they had nowhere to go. P8 does not cover such a client.
-- **How it showed with three endpoints:** beside 15 busy loops, a gateway never withdrew, and a third of all requests took up to 13 s.
-- **Cause:** a gateway counted only ticks that were over 100 ms late. A scheduler withholds the CPU in shorter slices.
-- **Fix:** it withdraws at a mean lateness of 25 ms that its own CPU time does not explain, and stays out until a probe gets more CPU time.
-  [cpu-shortage.md](../cpu-shortage.md) has the options and the measurements.
-- **N880, a regression of that fix:** a model tester found that a gateway which used up its own quota of 0.25 CPUs withdrew, and stayed out for five minutes, because no probe could get more.
-  Both thresholds are now shares of the control group's quota. `TestProcessThatIsLateThroughItsOwnWorkIsNotStarved` has that case. A small quota therefore counts as overload, not as starvation.
-- **What remains:** beside the early refusal of overloads, the same gateway does not withdraw, and 263,000 requests fail. Its loop probably has shorter batches now, and stays below 25 ms.
-  A threshold of 15 ms passed one run, beside a build on its CPUs, but failed `TestGatewaysWithUnequalShortPausesAllKeepTheirClients`. With an average twice as long it passed that test, and failed the script.
-  Lateness is thus too weak a signal. The next attempt should start the probe when the gateway refuses calls while it uses little CPU time. Unequal starvation of all gateways can still move clients.
-- **Cost:** the withdrawal fails the gateway's open writes. A client that lists only this gateway is refused for as long as it is starved, where it was served slowly.
-- **Tests:** `TestThrottledGatewayWithdrawsOnce` and its control `TestGatewaysWithUnequalShortPausesAllKeepTheirClients` (simulation), `starvation_test.go` (health),
-  and `scripts/check_cpu_shortage.py starved-gateway` and `starved-gateways`.
+- **How it shows with three endpoints:** beside 15 busy loops, a gateway never withdraws, and a third of all requests take up to 13 s.
+- **Cause:** a gateway counts only ticks that are over 100 ms late. A scheduler withholds the CPU in shorter slices.
+- **Tests:** `TestKnownIssueGatewayWithShortPausesKeepsItsClients` is the expected failure, and `scripts/check_cpu_shortage.py starved-gateway` shows it on real processes.
+  Any fix must still pass `TestGatewaysWithUnequalShortPausesAllKeepTheirClients` and `starved-gateways`.
+
+## The attempt
+
+In a35e3143 and fea9cf5d, a gateway withdrew at a mean lateness of 25 ms that its own CPU time did not explain, and stayed out until a probe got more CPU time. That [passed the script](../cpu-shortage.md#gateways) at first.
+Beside the early refusal of overloads it no longer did: the gateway stayed, and 263,000 requests failed. A threshold of 15 ms passed one run, but failed the control with unequal pauses.
+
+A [model tester](../testers/cpu-shortage-connections-and-stalls.md) then found three regressions, none of which failed a request on 91f6ae7a:
+
+| Bug | Trigger, with three equal gateways | Result |
+|---|---|---|
+| N880 | A burst of reads under a quota of 0.25 CPUs | All gateways of a client withdrew, and one stayed out for 294 s |
+| N881 | One gateway of v0.6.0, which reports no starvation | Both others withdrew onto it, and 76,000 to 79,000 requests failed |
+| N882 | One restarts while the others are short of CPU time | Both others withdrew onto the idle one, and 36,000 to 50,000 requests failed |
+
+They follow from plain use and were worse than the bug, so the detector is gone, and they with it.
+**The mistake:** an idle gateway is never late, which says nothing about its capacity, and nothing bounded how many gateways withdraw.
+A next attempt needs both: a measure of the others' spare capacity, and a withdrawal of one gateway at a time. A client that balances by its open calls would need neither.

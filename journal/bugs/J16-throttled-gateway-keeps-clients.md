@@ -9,5 +9,5 @@
   Queries are now timed by the clock: every third tick was too rare for a throttled process.
 - **Rejected:** withdrawing whenever the controller calls the node's CPU slow. A merely busy gateway would pass its load to the next one, and that to the next.
 - **Cost:** a gateway whose event loop is over 100 ms late at every tick for another reason, such as swapping or overload, withdraws too.
-- **Shorter pauses** were not covered at first. [The fix of D35](D35-starved-gateway-keeps-its-clients.md) covers them, and the first test below now includes pauses of 0.1 s.
+- **Shorter pauses** are not covered. That is [D35](D35-starved-gateway-keeps-its-clients.md).
 - **Tests:** `TestThrottledGatewayWithdrawsOnce` fails without the fix. `TestSinglePausesAndEqualThrottlingCauseNoWithdrawal` is its control. Both are in `internal/simulation`.

@@ -17,9 +17,6 @@ type score int64
 // flappingScore is that of a gateway that has stalled recently, but works now.
 const flappingScore score = 1
 
-// starvedScore is that of a gateway that gets too little CPU time. It is low, so that a merely busy gateway still takes the clients of a failed one.
-const starvedScore score = 2
-
 // throttledScore is that of a gateway whose process rarely runs. It equals that of a slow sequencer, which also delays every request.
 const throttledScore score = 1 << 20
 

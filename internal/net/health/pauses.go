@@ -15,10 +15,7 @@ type pauseDetector struct {
 	tickTime time.Duration
 	// excess sums the lateness of recent ticks beyond one tickInterval each, and mildExcess that beyond half of one.
 	excess, mildExcess time.Duration
-	// hasLongPauses holds from throttledExcess until excess has returned to zero.
-	hasLongPauses bool
-	starvation    starvationDetector
-	// isThrottled is the result, as of the last tick.
+	// isThrottled holds from throttledExcess until excess has returned to zero.
 	isThrottled bool
 }
 
@@ -27,27 +24,20 @@ func (d *pauseDetector) recordTick(now time.Duration) {
 	d.tickTime = now
 	d.excess = min(max(d.excess+pause-tickInterval, 0), throttledExcess)
 	d.mildExcess = min(max(d.mildExcess+pause-tickInterval/2, 0), 2*throttledExcess)
-	d.hasLongPauses = d.excess == throttledExcess || (d.hasLongPauses && d.excess > 0)
-	d.isThrottled = d.hasLongPauses || d.starvation.isStarved
+	d.isThrottled = d.excess == throttledExcess || (d.isThrottled && d.excess > 0)
 }
 
 func (d *pauseDetector) getMinScore() score {
-	switch {
-	case d.hasLongPauses:
+	if d.isThrottled {
 		return throttledScore
-	case d.isThrottled:
-		return starvedScore
 	}
 	return 0
 }
 
-// getMaxScore reaches each score sooner and for longer than getMinScore, so about equally throttled gateways keep their clients.
+// getMaxScore is positive sooner and for longer than getMinScore, so about equally throttled gateways keep their clients.
 func (d *pauseDetector) getMaxScore() score {
-	switch {
-	case d.mildExcess >= maxCountedPause || d.starvation.isStarved:
+	if d.mildExcess >= maxCountedPause {
 		return throttledScore
-	case d.starvation.isBusy():
-		return starvedScore
 	}
 	return 0
 }

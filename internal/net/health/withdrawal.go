@@ -48,9 +48,6 @@ const (
 // exceed the possible ones of another gateway that has not withdrawn, or if it cannot rule that out. An outage that
 // affects all gateways therefore moves no client. The zero value belongs to a node that never withdraws.
 type Withdrawal struct {
-	// CPU may be nil. It is constant from Start on.
-	CPU CPU
-
 	monitor      *Monitor
 	loop         *eventloop.Loop
 	listGateways func() []domain.NodeID
@@ -86,8 +83,6 @@ type Withdrawal struct {
 func (w *Withdrawal) Start(monitor *Monitor, listGateways func() []domain.NodeID) {
 	w.monitor, w.loop, w.listGateways = monitor, monitor.loop, listGateways
 	w.pauses.tickTime = w.loop.GetTime()
-	w.pauses.starvation = starvationDetector{loop: w.loop, cpu: w.CPU, needsProbes: func() bool { return w.isWithdrawn && w.pauses.isThrottled }}
-	w.pauses.starvation.scheduleSample()
 	eventloop.Handle(w.loop, w.handleQuery)
 	w.loop.RunEvery(tickInterval, w.runTick)
 	hasCatalog := false
@@ -144,10 +139,8 @@ func (w *Withdrawal) runTick() {
 	}
 	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn && now < w.startEnd {
 		w.loop.Logger.Warn("gateway has crashed repeatedly and accepts no clients yet", "return_delay", w.startEnd-now)
-	} else if w.isWithdrawn && w.pauses.isThrottled {
-		w.loop.Logger.Warn("gateway sheds its clients", "cause", "it lacks CPU time", "lateness", w.pauses.starvation.lateness, "cpu_percent", w.pauses.starvation.cpuPercent)
 	} else if w.isWithdrawn {
-		w.loop.Logger.Warn("gateway sheds its clients", "cause", "it is cut off", "score", w.minScore, "is_isolated", isIsolated, "max_return_delay", w.penalty.Delay)
+		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "max_return_delay", w.penalty.Delay)
 	} else {
 		w.betterEnd, w.startEnd = 0, 0
 		w.loop.Logger.Info("gateway accepts clients again")

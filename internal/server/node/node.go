@@ -52,8 +52,6 @@ type Options struct {
 	Command   []string
 	// GetCPUPercent, if set, returns catalog.Report.CPUPercent.
 	GetCPUPercent func() int64
-	// CPU, if set, lets a gateway tell a lack of CPU time from its own load.
-	CPU health.CPU
 	// CountClientConnections, if set, returns catalog.Report.ClientConnectionCount. It runs on the loop.
 	CountClientConnections func() int64
 
@@ -157,7 +155,6 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.self.HasRole(cluster.RoleCoordinator), isGateway)
 	n.monitor.Meter = n.meter
 	if isGateway {
-		n.Withdrawal.CPU = options.CPU
 		n.Withdrawal.Start(n.monitor, n.listOtherGateways)
 	}
 	return n, nil
@@ -237,7 +234,7 @@ func (n *Node) CheckMembership() error {
 // CheckReadiness returns nil if the node performs its roles. That of a gateway depends on no single shard.
 func (n *Node) CheckReadiness() error {
 	if n.Withdrawal.IsWithdrawn() {
-		return errors.New("the gateway is cut off from the coordinators or from a shard, or lacks CPU time, and has sent its clients to other gateways")
+		return errors.New("the gateway is cut off from the coordinators or from a shard, and has sent its clients to other gateways")
 	}
 	err := n.CheckMembership()
 	if err == nil && n.Gateway == nil {

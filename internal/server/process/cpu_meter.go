@@ -46,12 +46,6 @@ func detectCoreCount(root fs.FS, maxProcs int) float64 {
 	return coreCount
 }
 
-// processCPU implements health.CPU.
-type processCPU struct{ measure.ProcessCPU }
-
-// GetQuotaPercent reads the control group each time, because its quota can change.
-func (processCPU) GetQuotaPercent() int64 { return int64(100 * detectCoreCount(os.DirFS("/"), 1)) }
-
 // getPercent returns the utilization in the last complete window.
 func (m *cpuMeter) getPercent() int64 {
 	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow {

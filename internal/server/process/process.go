@@ -237,7 +237,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	contention := contentionMeter{root: os.DirFS("/")}
 	options.Shard.IsCPUContended = func() bool { return contention.checkContention(time.Now(), measure.ReadCPUTime) }
 	options.Shard.IsCPUContended() // This starts the first window.
-	options.CPU, options.GetCPUPercent, options.CountClientConnections = processCPU{}, p.cpu.getPercent, p.countClientConnections
+	options.GetCPUPercent, options.CountClientConnections = p.cpu.getPercent, p.countClientConnections
 	options.Shard.ScanConcurrency, options.Shard.ReadAheadBytes = min(max(runtime.GOMAXPROCS(0)/2, 1), 8), min(budget.limit/32, 256<<20)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Shard.FeedBytes = budget.feeds

@@ -41,7 +41,7 @@ func (r *Reporter) listStallProblems(state *cluster.State, types []admin.Type) (
 		case report.LacksLSNs && slices.Contains(state.ListWitnessCoordinators(), node.ID):
 			addProblem(nil, "the coordinator on node %d has yet to catch up as a witness; stop no other, and read its log if this lasts", node.ID)
 		case report.IsWithdrawn:
-			addProblem(nil, "the gateway on node %d is cut off from the coordinators or from a shard, or lacks CPU time, and has sent its clients to other gateways; see its log, and repair its machine or its network", node.ID)
+			addProblem(nil, "the gateway on node %d is cut off from the coordinators or from a shard, and has sent its clients to other gateways; repair its network", node.ID)
 		case report.LacksSequencer && len(absentWitnesses) == 0:
 			addProblem(nil, "node %d gets no revisions; it must reach a majority of the coordinators", node.ID)
 		}
