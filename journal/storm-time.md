@@ -127,6 +127,22 @@ One run of `scripts/measure_load.py rolling-restart` on 413cc6bc and the Xeon VM
 
 Meanwhile p99 was 82 ms for reads and 140 for writes. An earlier run is void, because the disk filled and 538,000 writes were refused.
 
+## After the fixes at the limits
+
+91f6ae7a and a6fbe7e6 alternated on one EPYC VM: `scripts/measure_load.py steady storm --duration 30 --storm-timeout 150`. The latter has the [refusal of overloads](overload-refusal.md), the
+[new rules for connections](cpu-shortage.md) and the [reported stalls](reported-stalls.md). No finished run had a failed request or a violation.
+
+| Run | Build | The VM's wait for its host, CPU-seconds | Steady cores | Read p99 | Write p99 | Last watch of the storm, s | Read p99; write p99 meanwhile |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | **1,733** | Output lost | | | **None 400 s after the start, with the fill** | |
+| 2 | After | 85 | 13.2 | 36 | 60 | 105 | 120; 180 |
+| 3 | Before | 9 | 12.7 | 18 | 33 | 80 | 85; 140 |
+| 4 | After | 4 | 12.8 | 22 | 35 | 81 | 83; 140 |
+| 5 | Before | 2 | 12.1 | 45 | 68 | 50 | 47; 77 |
+| 6 | After | 1 | 10.8 | 13 | 27 | 51 | 49; 84 |
+
+The VM grew faster throughout, by more than the builds differ. The two valid pairs show no cost. Run 1 is the second storm that did not end on a starved host.
+
 ## What stands in the way
 
 | Target | Obstacle | Measurement | Next step |
