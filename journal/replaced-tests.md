@@ -309,7 +309,7 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 
 ## Reported stalls
 
-These follow [the change of mechanism](reported-stalls.md). No other model has checked them yet.
+These follow [the change of mechanism](reported-stalls.md). [Another model](protocol-review-18.md#changed-tests) has checked them.
 
 | Test | Change |
 |---|---|
