@@ -76,5 +76,4 @@ Read p99 was 18 and 29 ms before, and 17 and 27 after; write p99 was 28 and 40 m
 - Newest-first order remains for the backlog of an outage, as `TestNewOperationsOvertakeTheBacklogOfAnOutage` requires. The retry budget, `retryingCount` and the separate window of reads remain too.
   One window for reads and writes was not built. It would keep their ratio, but let a slow disk refuse reads.
 - A cancellation does not remove a call from a shard's queue.
-- A shard with a near leader whose commits take over a second gets a window of 64 from each gateway, where it had 1,024.
 - No run had separate machines, a cold start or kube-apiserver.

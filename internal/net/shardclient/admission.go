@@ -12,13 +12,16 @@ const (
 	// its start if the leader is silent or 1/retryingDivisor as many operations are being retried.
 	maxWindowFactor = 16
 	retryingDivisor = 4
-	// A reply is delayed if its latency exceeds both targetLatency and twice the shard's base latency. Each reply changes the window
+	// A reply is delayed if its latency exceeds targetLatency and, up to the initial window, twice the base latency. Each reply changes the window
 	// by up to windowGain, in proportion to its distance from that limit. At congestedWindow, the backlog waits where it can be refused.
 	// Without an overload, a window up to the initial one tolerates burstLatency instead, and more for a distant leader.
 	targetLatency, burstLatency = 200 * time.Millisecond, time.Second
 	congestedWindow             = 64
 	windowGain                  = 0.75
 	writeRoundTripCount         = 3
+	// An operation beside loadedCount others shows whether the latency depends on their number. Its mean covers
+	// loadedSampleCount replies, and so several batches of the leader.
+	loadedCount, loadedSampleCount, baseSampleCount = 4 * congestedWindow, 1024, 16
 )
 
 var overloadRefusal = &wire.Refusal{Header: wire.Header{Status: wire.StatusOverloaded}}
@@ -79,22 +82,39 @@ func (s *shardState) adjustWindow(op *operation) {
 	}
 	now, initialWindow := s.client.loop.GetTime(), float64(s.client.loop.Tuning.ShardClient.MinWindow)
 	latency, lowestWindow := now-op.admissionTime, min(congestedWindow, initialWindow)
-	// The base latency rises only at the lowest window, so that a distant shard regains its window. It is bounded, because
-	// the queue of other clients raises it too.
-	maxBaseLatency := burstLatency/2 + writeRoundTripCount*s.client.loop.GetPath(s.leader).RoundTrip
-	if latency < s.baseLatency || s.window == lowestWindow {
-		s.baseLatency += (min(latency, maxBaseLatency) - s.baseLatency) / congestedWindow
+	// A narrower window does not shorten the delay of a slow disk or a distant follower.
+	if isQueued := s.recordLatency(op.admissionCount, latency); !isQueued {
+		lowestWindow = initialWindow
 	}
-	target := max(targetLatency, 2*s.baseLatency)
-	if s.window <= initialWindow && !s.waiting.IsOverloaded(now) {
-		target = 2 * maxBaseLatency
+	// The base latency is bounded, because the queue of other clients raises it too.
+	target, maxBaseLatency := targetLatency, burstLatency/2+writeRoundTripCount*s.client.loop.GetPath(s.leader).RoundTrip
+	if s.window <= initialWindow {
+		if target = 2 * maxBaseLatency; s.waiting.IsOverloaded(now) {
+			target = max(targetLatency, 2*min(s.baseLatency, maxBaseLatency))
+		}
 	}
 	switch ratio, openCount := float64(latency)/float64(target), float64(s.operations.Len()); {
+	case s.window < lowestWindow:
+		s.window = min(s.window+1, lowestWindow)
 	case ratio > 1:
 		s.window = max(min(s.window, openCount+1)-(1-1/ratio)*windowGain, lowestWindow)
 	case s.window < max(initialWindow, 2*openCount):
 		s.window = min(s.window+(1-ratio)*windowGain, maxWindowFactor*initialWindow)
 	}
+}
+
+// recordLatency reports whether the shard's latency grows with the number of open operations.
+func (s *shardState) recordLatency(openCount int, latency time.Duration) (isQueued bool) {
+	if openCount <= congestedWindow {
+		s.baseLatency += (latency - s.baseLatency) / baseSampleCount
+		s.loadedLatency = max(s.loadedLatency, s.baseLatency)
+	} else if openCount >= loadedCount {
+		s.loadedLatency += (latency - s.loadedLatency) / loadedSampleCount
+	}
+	if 3*s.loadedLatency < 2*s.baseLatency {
+		s.baseLatency = 0 // It was that of a stall which has ended.
+	}
+	return 2*s.loadedLatency >= 3*s.baseLatency
 }
 
 // admitOperations fills the free part of the window, and ends the queued operations that have expired.

@@ -38,10 +38,11 @@ type operation struct {
 	// isFill marks an operation that runs only while its key has cluster.Recovery.IsRestoring.
 	isFill bool
 
-	// The operation has been in the window of shard since admissionTime.
-	shard         *shardState
-	element       *list.Element
-	admissionTime time.Duration
+	// The operation has been in the window of shard since admissionTime, when that held admissionCount operations.
+	shard          *shardState
+	element        *list.Element
+	admissionTime  time.Duration
+	admissionCount int
 	// term is the term of the leader that the last call went to, at sendTime.
 	term     uint64
 	sendTime time.Duration
@@ -128,6 +129,7 @@ func (op *operation) setShard(shard *shardState) {
 		return
 	}
 	op.element, op.admissionTime = shard.operations.PushBack(op), op.client.loop.GetTime()
+	op.admissionCount = shard.operations.Len()
 	shard.largeBytes += op.getLargeBytes()
 	if !shard.startMonitor() && shard.leader == 0 {
 		shard.probeSilentLeader()

@@ -142,6 +142,43 @@ func TestBacklogThatEndsByItselfIsNotRefused(t *testing.T) {
 	}
 }
 
+// A slow disk delays each commit, whatever the number of open writes.
+func TestSlowCommitsKeepTheInitialWindow(t *testing.T) {
+	for _, test := range []struct {
+		extraLatency          time.Duration
+		earlierFactor, factor float64
+	}{
+		{600 * time.Millisecond, 0.2, 1.5}, {1200 * time.Millisecond, 0.2, 0.2}, {1200 * time.Millisecond, 0.2, 2}, {3 * time.Second, 0.2, 0.5},
+		{600 * time.Millisecond, 2, 2}, {1200 * time.Millisecond, 2, 2},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			const duration = 20 * time.Second
+			s := startLoadedShard(t, 1)
+			s.offerLoad(test.earlierFactor, 3*time.Second)
+			s.extraLatency = test.extraLatency
+			s.offerLoad(test.factor, 20*test.extraLatency)
+			successCount := 0
+			for _, result := range s.offerLoad(test.factor, duration) {
+				if result.status == wire.StatusOK {
+					successCount++
+				}
+			}
+			expectedRate := min(test.factor*shardCapacity, float64(s.gateways[0].Loop.Tuning.ShardClient.MinWindow)/test.extraLatency.Seconds())
+			require.Greater(t, float64(successCount), 0.9*expectedRate*duration.Seconds())
+		})
+	}
+}
+
+func TestOverloadAfterAStallNarrowsTheWindow(t *testing.T) {
+	s := startLoadedShard(t, 8)
+	s.offerLoad(0.5, time.Second)
+	s.idleTime = s.GetTime() + 8*time.Second
+	s.offerLoad(2, 40*time.Second)
+	for _, result := range s.offerLoad(2, 5*time.Second) {
+		require.Less(t, result.latency, 2*time.Second)
+	}
+}
+
 func TestDistantShardKeepsItsWindow(t *testing.T) {
 	s := startLoadedShard(t, 1)
 	s.GetExtraDelay = func(domain.NodeID, domain.NodeID, wire.Message) time.Duration { return 600 * time.Millisecond }
