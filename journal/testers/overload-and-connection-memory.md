@@ -26,7 +26,7 @@ against 1.4 s in the control or after a pause of 2 s. By the code, the stall rai
 
 ## What held
 
-- No refused write was applied. Two runs with kills, cut links, moves and cancellations had 78,600 refusals, and the runs with slow commits had over 300,000.
+- No refused write was applied. Two runs with kills, cut links, moves and cancellations had 78,600 refusals, and the runs with slow commits had 297,000.
 - Nothing was refused during pauses of 2 s of a storage node or the gateway at 5,000 to 6,000 requests/s, or in bursts of about 16,000 requests with kills and cancellations.
 - TLS values of up to 1.4 MB were intact on slow links, also with cancellations. So were smaller ones on 3,000 connections.
 - 19,200 namespace watches on 8 gateways, whose storage nodes refused feeds, missed no event through moves and cut links.
