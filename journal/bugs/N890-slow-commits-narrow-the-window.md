@@ -5,5 +5,8 @@
 - **How it showed:** with syncs of 300 ms and 3,000 writes/s offered, 70 to 250 succeeded each second, against 1,700 on 91f6ae7a. With syncs of 600 ms, 400 clients of kube-apiserver got 8,407 errors instead of none.
 - **Cause:** the window took any latency above its target for a queue. A slow disk delays a write whatever the number of open ones, so the window fell to 64 and stayed there.
 - **Fix:** a gateway compares the latency of operations beside at most 64 others with that beside 256 or more. Unless the second is 1.5 times the first, the window does not fall below its initial 1,024.
+- **Result:** 1,700 writes/s in the first case, and no error in the second. With syncs of 150 ms, 3,000 of 5,000 writes/s succeed, against 3,300 on 91f6ae7a. One run each.
+- **N892, the remainder:** the same tester paused the shard for 5 s first. That left the second mean high, and a narrow window never measured it again. It is now discarded while few operations are open
+  in a whole window, and after 30 s. So an overload that holds a window at 64 widens it briefly every 30 s. That case now takes 1.4 s a write instead of 9.5.
 - **Limits:** if the disk slows down while over 64 operations are open, the window first narrows for a few round trips. After a stall about as long as the latency of the overload that follows, it stays at 1,024, as on 91f6ae7a.
-- **Tests:** `TestSlowCommitsKeepTheInitialWindow`, and `TestOverloadAfterAStallNarrowsTheWindow` for the opposite error.
+- **Tests:** `TestSlowCommitsKeepTheInitialWindow`, `TestSlowCommitsAfterAStallKeepTheInitialWindow`, and `TestOverloadAfterAStallNarrowsTheWindow` for the opposite error.

@@ -22,6 +22,8 @@ const (
 	// An operation beside loadedCount others shows whether the latency depends on their number. Its mean covers
 	// loadedSampleCount replies, and so several batches of the leader.
 	loadedCount, loadedSampleCount, baseSampleCount = 4 * congestedWindow, 1024, 16
+	// A window that stays at congestedWindow widens after loadedLatencyLifetime, to measure that mean again.
+	loadedLatencyLifetime = 30 * time.Second
 )
 
 var overloadRefusal = &wire.Refusal{Header: wire.Header{Status: wire.StatusOverloaded}}
@@ -105,11 +107,15 @@ func (s *shardState) adjustWindow(op *operation) {
 
 // recordLatency reports whether the shard's latency grows with the number of open operations.
 func (s *shardState) recordLatency(openCount int, latency time.Duration) (isQueued bool) {
-	if openCount <= congestedWindow {
+	if now := s.client.loop.GetTime(); openCount <= congestedWindow {
 		s.baseLatency += (latency - s.baseLatency) / baseSampleCount
-		s.loadedLatency = max(s.loadedLatency, s.baseLatency)
+		isOutdated := int(s.window) >= s.client.loop.Tuning.ShardClient.MinWindow || now-s.loadedTime > loadedLatencyLifetime
+		if isOutdated || s.loadedLatency < s.baseLatency {
+			s.loadedLatency = s.baseLatency
+		}
 	} else if openCount >= loadedCount {
 		s.loadedLatency += (latency - s.loadedLatency) / loadedSampleCount
+		s.loadedTime = now
 	}
 	if 3*s.loadedLatency < 2*s.baseLatency {
 		s.baseLatency = 0 // It was that of a stall which has ended.

@@ -43,8 +43,8 @@ type shardState struct {
 	waiting          flowcontrol.RequestQueue[groupKey, *operation]
 	triggerAdmission func()
 	window           float64
-	// baseLatency and loadedLatency are the means of operations beside few and many others.
-	baseLatency, loadedLatency time.Duration
+	// baseLatency and loadedLatency are the means of operations beside few and many others. The second last changed by a reply at loadedTime.
+	baseLatency, loadedLatency, loadedTime time.Duration
 	// retryingCount is the number of elements of operations with isRetrying set.
 	retryingCount int
 	retries       retryBudget

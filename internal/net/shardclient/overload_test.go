@@ -169,6 +169,20 @@ func TestSlowCommitsKeepTheInitialWindow(t *testing.T) {
 	}
 }
 
+func TestSlowCommitsAfterAStallKeepTheInitialWindow(t *testing.T) {
+	for healthyDuration, maxRecoveryTime := range map[time.Duration]time.Duration{10 * time.Second: 0, 0: loadedLatencyLifetime + 30*time.Second} {
+		s := startLoadedShard(t, 1)
+		s.offerLoad(0.2, time.Second)
+		s.idleTime = s.GetTime() + 15*time.Second
+		s.offerLoad(0.1, 500*time.Millisecond)
+		s.RunFor(14 * time.Second)
+		s.offerLoad(0.2, healthyDuration)
+		s.extraLatency = 1400 * time.Millisecond
+		s.offerLoad(0.2, maxRecoveryTime)
+		requireSuccesses(t, s.offerLoad(0.2, 20*time.Second), 2*s.extraLatency)
+	}
+}
+
 func TestOverloadAfterAStallNarrowsTheWindow(t *testing.T) {
 	s := startLoadedShard(t, 8)
 	s.offerLoad(0.5, time.Second)
