@@ -158,7 +158,7 @@ func (c *connection) tryUseReserve(kind memoryKind, size int64) bool {
 	}
 	totalSize, isSlowReader := c.worker.server.budgets[kind].GetUsed(), kind == kindLargeResponses && c.worker.now < c.slowReaderEndTime
 	isFree := float64(totalSize+size) <= share*float64(totalSize+memory.GetHeadroom())
-	return !isSlowReader && (isFree || kind == kindLargeResponses && c.tryEvictResponses(size))
+	return !isSlowReader && (isFree || kind == kindLargeResponses && (c.canExceedReserve(size) || c.tryEvictResponses(size)))
 }
 
 func (c *connection) releaseResponse(item *outputItem) {

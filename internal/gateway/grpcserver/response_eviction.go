@@ -3,7 +3,20 @@ package grpcserver
 import (
 	"cmp"
 	"slices"
+
+	"golang.org/x/net/http2"
 )
+
+// reserveExcessDivisor limits a response beyond the reserve to that fraction of the free Options.MessageMemory.
+const reserveExcessDivisor = 4
+
+// canExceedReserve reports whether c may queue a response of size bytes although the connections of other workers fill the
+// reserve. It cannot evict those, so each worker may exceed the reserve until it holds enough for an eviction.
+func (c *connection) canExceedReserve(size int64) bool {
+	w := c.worker
+	return c.budgets.getLargeResponseBytes() == 0 && w.budgets.getLargeResponseBytes() < size &&
+		size <= w.options.MessageMemory.GetHeadroom()/reserveExcessDivisor
+}
 
 // tryEvictResponses frees size bytes of large responses for c by ending calls of other connections of its worker, and reports whether
 // it has. Connections that stop reading together can fill the reserve before any of them counts as a slow reader.
@@ -17,7 +30,7 @@ func (c *connection) tryEvictResponses(size int64) bool {
 		// The newest calls have transferred least.
 		for index := len(holder.streams.entries) - 1; index >= 0 && w.budgets.getLargeResponseBytes() > targetSize; index-- {
 			if stream := holder.streams.entries[index].stream; stream != nil && stream.hasEvictableResponse() {
-				holder.resetStalledStream(stream)
+				holder.evictResponse(stream)
 				index = min(index, len(holder.streams.entries))
 			}
 		}
@@ -28,7 +41,17 @@ func (c *connection) tryEvictResponses(size int64) bool {
 	return w.budgets.getLargeResponseBytes() <= targetSize
 }
 
-// listEvictableHolders returns connections that together hold size bytes of large responses, or nil. Each holds more than
+// evictResponse ends the call with the code Unavailable. It requires stream.hasEvictableResponse.
+func (c *connection) evictResponse(stream *Stream) {
+	if stream.transfer == nil {
+		c.resetStalledStream(stream)
+	} else {
+		// After part of a message, grpc-go ignores trailers and reports Internal. Only this reset code maps to Unavailable.
+		c.resetStream(stream, http2.ErrCodeRefusedStream)
+	}
+}
+
+// listEvictableHolders returns connections that together hold size bytes of evictable responses, or nil. Each holds more than
 // c will, unless c holds nothing. It selects those that have transferred nothing for longest.
 func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 	minSize := c.budgets.getLargeResponseBytes()
@@ -42,7 +65,7 @@ func (c *connection) listEvictableHolders(size int64) (holders []*connection) {
 	}
 	slices.SortFunc(holders, func(a, b *connection) int { return cmp.Compare(a.transferNumber, b.transferNumber) })
 	for index, holder := range holders {
-		if size -= holder.budgets.getLargeResponseBytes(); size <= 0 {
+		if size -= holder.countEvictableBytes(); size <= 0 {
 			return holders[:index+1]
 		}
 	}
@@ -55,8 +78,20 @@ func (c *connection) recordTransfer() {
 	c.transferNumber = c.worker.transferCount
 }
 
+func (c *connection) countEvictableBytes() (byteCount int64) {
+	for stream := range c.streams.visitStreams {
+		if stream.hasEvictableResponse() {
+			byteCount += int64(stream.queue[0].charge)
+		}
+	}
+	return min(byteCount, c.budgets.getLargeResponseBytes()) // Responses with shared memory have one charge.
+}
+
+// hasEvictableResponse excludes a partly sent response that REFUSED_STREAM must not end: gRPC would resend a request with
+// side effects, and a proxy may pass on another code or take the reset for a failure of the server.
 func (s *Stream) hasEvictableResponse() bool {
-	return len(s.queue) > 0 && !s.HasOwnLimits && s.queue[0].size > MaxSmallMessageSize
+	return len(s.queue) > 0 && !s.HasOwnLimits && s.queue[0].size > MaxSmallMessageSize &&
+		(s.transfer == nil || !s.method.HasSideEffects && !s.connection.isProxy)
 }
 
 func (b *budgets) getLargeResponseBytes() int64 { return b[kindLargeResponses].GetUsed() }
