@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -45,4 +47,28 @@ func TestFeedsOfManyGatewaysStayWithinTheMemoryLimit(t *testing.T) {
 		require.Zero(t, memory.usedBytes)
 		require.Empty(t, memory.gatewayBytes)
 	})
+}
+
+func TestKnownIssueFeedsInFormat6ExceedTheMemoryLimit(t *testing.T) {
+	const gatewayCount, memoryLimit = 20, 64 << 10
+	span := keyspace.NewKeySpan(fmt.Sprintf("%s%04000d", testSpan.Start, 0))
+	encoded, err := codec.AppendInVersion(nil, codec.Version6, &wire.Subscribe{Target: testTarget, Feed: 1, Span: span, WiderSpanCount: 2})
+	require.NoError(t, err)
+	var request wire.Subscribe
+	require.NoError(t, codec.Decode(encoded, &request))
+	c := startCluster(t)
+	node := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(node, 1))
+	var violation error
+	node.Run(func() {
+		r, memory := node.service.findReplica(testShard), &node.service.feedMemory
+		memory.limit = memoryLimit
+		for gateway := range domain.NodeID(gatewayCount) {
+			r.handleSubscribe(eventloop.Caller{Node: clientNode + 1 + gateway}, &request)
+		}
+		if memory.usedBytes > memoryLimit {
+			violation = fmt.Errorf("feeds use %d bytes, which exceeds the limit of %d", memory.usedBytes, memoryLimit)
+		}
+	})
+	knownissue.ExpectFailure(t, violation, "exceeds the limit")
 }

@@ -11,3 +11,4 @@
 - **Kept:** the gateway's two thresholds. They are the only bound in format 6. They also bound the gateway's own renewals and heartbeats, which the budgets of many nodes would not.
 - **Cost:** a widened feed carries events that no watch needs, and stays wide while it has over four sources. Feeds of whole routes are charged but never refused, so they take 1 KiB for each gateway and route.
 - **Tests:** `TestFeedsOfManyGatewaysStayWithinTheMemoryLimit` in `internal/replica`, and `TestWatchesOfRefusedFeedsMissNoEvent` in `internal/gateway/watch`. Half of the simulation's seeds have a limit of 8 KiB.
+  `TestKnownIssueFeedsInFormat6ExceedTheMemoryLimit` shows that the bug (D28) remains until format 7 is active.
