@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,8 +12,8 @@ const (
 	// requests from before its end, the newest are served first. A shard with little spare capacity would otherwise
 	// delay every request by the whole backlog for a multiple of the outage's duration.
 	BacklogAge = time.Second
-	// minOutageBacklog is the number of requests that an outage must leave for that.
-	minOutageBacklog = 256
+	// defaultMinOutageBacklog is the number of requests that an outage must leave for that.
+	defaultMinOutageBacklog = 256
 	// One in oldestTurnPeriod turns of a flow still serves its oldest request. Closed-loop clients
 	// leave no spare capacity, and would starve the backlog.
 	oldestTurnPeriod = 16
@@ -31,6 +32,9 @@ const (
 //
 // A request needs no allocation of its own. The zero value is empty.
 type RequestQueue[Key comparable, Value any] struct {
+	// MinOutageBacklog replaces defaultMinOutageBacklog, unless it is zero.
+	MinOutageBacklog int
+
 	// groups and turns hold the groups that have requests.
 	groups map[Key]*requestGroup[Key, Value]
 	turns  []*requestGroup[Key, Value]
@@ -67,6 +71,8 @@ type requestFlow[Value any] struct {
 	requests  []Request[Value]
 	turnCount int
 }
+
+func (f *requestFlow[Value]) getNewestIndex() int { return len(f.requests) - 1 }
 
 // Request is an element of a RequestQueue.
 type Request[Value any] struct {
@@ -143,7 +149,7 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	q.overload.advanceInterval(now, q.queuedCount)
 	if q.IsOverloaded(now) {
 		q.outageEnd = 0
-	} else if now-q.progressTime >= BacklogAge && q.queuedCount >= minOutageBacklog {
+	} else if now-q.progressTime >= BacklogAge && q.queuedCount >= cmp.Or(q.MinOutageBacklog, defaultMinOutageBacklog) {
 		q.outageEnd = now
 	}
 	q.progressTime, q.queuedCount = now, q.queuedCount-1
@@ -154,7 +160,7 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	if oldestStart := flow.requests[0].StartTime; oldestStart >= q.outageEnd {
 		q.overload.maxWait = max(q.overload.maxWait, now-max(oldestStart, q.reorderTime))
 	} else if flow.turnCount++; flow.turnCount%oldestTurnPeriod != 0 {
-		index, q.reorderTime = len(flow.requests)-1, now
+		index, q.reorderTime = flow.getNewestIndex(), now
 	}
 	if request = removeElement(&flow.requests, index); len(flow.requests) > 0 {
 		group.turns = append(group.turns, flow)

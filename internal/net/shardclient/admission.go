@@ -12,6 +12,8 @@ const (
 	// its start if the leader is silent or 1/retryingDivisor as many operations are being retried.
 	maxWindowFactor = 16
 	retryingDivisor = 4
+	// An outage that leaves 1/outageBacklogDivisor of the initial window in the queue makes that serve its newest operations.
+	outageBacklogDivisor = 4
 	// A reply is delayed if its latency exceeds targetLatency and, up to the initial window, twice the base latency. Each reply changes the window
 	// by up to windowGain, in proportion to its distance from that limit. At congestedWindow, the backlog waits where it can be refused.
 	// Without an overload, a window up to the initial one tolerates burstLatency instead, and more for a distant leader.
