@@ -77,3 +77,8 @@ Read p99 was 18 and 29 ms before, and 17 and 27 after; write p99 was 28 and 40 m
   One window for reads and writes was not built. It would keep their ratio, but let a slow disk refuse reads.
 - A cancellation does not remove a call from a shard's queue.
 - No run had separate machines, a cold start or kube-apiserver.
+
+## A mechanism that no seed reached
+
+With a fixed minimum of 256 queued requests, no seed served an outage's backlog from its newest request, which `TestSeedsReachMechanismsOfLargeClusters` reported. The minimum is now a quarter of the initial window, and so 1 in seeds with a window of 4.
+The thresholds of an overload are still fixed, so ordinary seeds rarely reach a refusal.
