@@ -42,21 +42,19 @@ func (f *Frontend) findFlow(origin *callOrigin) flowID {
 
 // admitEarly admits a point call on the worker while the gateway has a backlog, so that a refused one is
 // not compressed, and does not reach the loop. Otherwise it leaves the decision to
-// call.tryAdmit. It refuses the excess of an overloaded worker or shard too. If it returns false, it has answered the call.
+// call.tryAdmit. It refuses the excess of an overloaded shard too. If it returns false, it has answered the call.
 func (h *handler) admitEarly(stream *grpcserver.Stream, kind callKind, method string, key, message []byte) bool {
 	f := h.frontend
 	now := h.getBatchTime()
-	if stream.State != nil || len(key) == 0 || h.actionBytes < h.unattributedHeadroom && !h.queue.mustWait() && f.refusedFlows.isEmpty(now) {
+	if stream.State != nil || len(key) == 0 || h.actionBytes < h.unattributedHeadroom && f.refusedFlows.isEmpty(now) {
 		return true
 	}
 	origin := callOrigin{kind, method, h.keys.copyKey(key), stream.GetConnectionID()}
-	scope, cost := f.getLayout().ParseScope(origin.key), getRequestCost(len(message))
+	flow, cost := f.findFlow(&origin), getRequestCost(len(message))
 	h.actionBytes -= cost
-	if !h.queue.mustWait() || h.queue.waiting.AdmitRequest(now, callGroup{origin.connection, scope.Type}, scope.Namespace) {
-		if flow := f.findFlow(&origin); f.refusedFlows.isEmpty(now) || !f.refusedFlows.isRefused(hashShardFlow(flow, scope), now) {
-			if h.earlyCharge = f.pending.tryAcquire(flow, origin.key, cost); h.earlyCharge.cost > 0 {
-				return true
-			}
+	if f.refusedFlows.isEmpty(now) || !f.refusedFlows.isRefused(hashShardFlow(flow, f.getLayout().ParseScope(origin.key)), now) {
+		if h.earlyCharge = f.pending.tryAcquire(flow, origin.key, cost); h.earlyCharge.cost > 0 {
+			return true
 		}
 	}
 	stream.Refuse(overloadRefusal)

@@ -48,8 +48,6 @@ type memoryStore struct {
 	// writeStatus, unless it is OK, is the result of every write.
 	writeStatus wire.Status
 	heldReads   []func(*wire.ReadReply)
-	// heldKeys has the key of each read that was ever held.
-	heldKeys []string
 }
 
 func (s *memoryStore) GetCompactRevision() domain.Revision                          { return s.compactRevision }
@@ -79,7 +77,7 @@ func (s *memoryStore) getSnapshot(span keyspace.Span, revision domain.Revision) 
 
 func (s *memoryStore) Read(key string, done func(*wire.ReadReply)) {
 	if keyspace.NewPrefixSpan(deadPrefix).ContainsKey(key) {
-		s.heldReads, s.heldKeys = append(s.heldReads, done), append(s.heldKeys, key)
+		s.heldReads = append(s.heldReads, done)
 		return
 	}
 	done(&wire.ReadReply{Revision: s.revision, KeyValue: s.getSnapshot(keyspace.NewKeySpan(key), s.revision)[key]})

@@ -107,10 +107,10 @@ type Frontend struct {
 	dependencies Dependencies
 	options      Options
 	server       *grpcserver.Server
-	// postedBytes is the cost of the uncharged requests that wait for the loop, and postedPointCallBytes that of all point calls.
-	postedBytes, postedPointCallBytes atomic.Int64
-	rejectedCount                     atomic.Uint64
-	refusedFlows                      refusedFlows
+	// postedBytes is the cost of the uncharged requests that wait for the loop.
+	postedBytes   atomic.Int64
+	rejectedCount atomic.Uint64
+	refusedFlows  refusedFlows
 
 	// The remaining fields belong to the loop.
 	scheduleFlush func()

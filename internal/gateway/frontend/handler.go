@@ -31,9 +31,6 @@ type handler struct {
 	// actions is the next post to the loop, and actionBytes the cost of the uncharged requests in it.
 	actions     []action
 	actionBytes int64
-	// pointCallBytes is the cost of all point calls in it.
-	pointCallBytes int64
-	queue          callQueue
 	// isUrgent is false while all actions may wait for the next tick.
 	isUrgent bool
 	// batchTime is zero until a request of the next post needs it. unattributedHeadroom is read at that time.
@@ -118,7 +115,7 @@ func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
 func (h *handler) getBatchTime() time.Duration {
 	if h.batchTime == 0 {
 		h.batchTime = time.Since(clockOrigin)
-		h.unattributedHeadroom = min(h.frontend.pending.getUnattributedHeadroom(), maxPostedBytes/2) - h.frontend.postedBytes.Load()
+		h.unattributedHeadroom = h.frontend.pending.getUnattributedHeadroom() - h.frontend.postedBytes.Load()
 	}
 	return h.batchTime
 }
@@ -137,17 +134,15 @@ func (h *handler) deferToLoop(run func()) {
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch(canDefer bool) {
 	h.reportRefusals()
-	f, actions, cost, pointCallCost := h.frontend, h.actions, h.actionBytes, h.pointCallBytes
-	h.actionBytes, h.pointCallBytes, h.batchTime = 0, 0, 0
+	f, actions, cost := h.frontend, h.actions, h.actionBytes
+	h.actionBytes, h.batchTime = 0, 0
 	if len(actions) == 0 {
 		return
 	}
 	h.actions = make([]action, 0, len(actions))
 	f.postedBytes.Add(cost)
-	f.postedPointCallBytes.Add(pointCallCost)
 	runActions := func() {
 		f.postedBytes.Add(-cost)
-		f.postedPointCallBytes.Add(-pointCallCost)
 		f.diagnostics.batchRunTime = time.Since(clockOrigin)
 		executeActions(actions)
 	}

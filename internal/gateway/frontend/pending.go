@@ -61,8 +61,8 @@ type flowID struct {
 	connection uint64
 }
 
-// pendingLimiter bounds the memory of unanswered calls. A call that has left its worker's callQueue counts until
-// the gateway has answered it, also if its client has cancelled it.
+// pendingLimiter bounds the memory of unanswered calls. A call counts until the gateway has answered it,
+// also if its client has cancelled it.
 type pendingLimiter struct {
 	// shared is the parent of root.
 	shared, root    *flowcontrol.Budget

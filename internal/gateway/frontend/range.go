@@ -71,7 +71,7 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 	}
 	c.call, c.shape = h.newCall(stream, kindRead, "Range", h.keys.copyKey(request.Key), message), getReadShape(&request)
 	c.trace.counts.Reads, stream.Recycler = 1, c
-	h.postPointCall(action{c, &c.call})
+	h.actions = append(h.actions, action{c, &c.call})
 	return nil
 }
 

@@ -106,7 +106,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 
 func (h *handler) postWrite(c *writeCall, stream *grpcserver.Stream, method string, message []byte) {
 	c.call, stream.Recycler = h.newCall(stream, kindWrite, method, c.write.Key, message), c
-	h.postPointCall(action{c, &c.call})
+	h.actions = append(h.actions, action{c, &c.call})
 }
 
 func (c *writeCall) start() {

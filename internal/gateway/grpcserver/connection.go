@@ -154,7 +154,7 @@ func (c *connection) handleReadiness() (hasMoreInput bool) {
 	case !poller.IsRetryable(err):
 		c.close()
 	}
-	return length >= readBufferSize/2 && c.phase != phaseClosed
+	return length == readBufferSize && c.phase != phaseClosed
 }
 
 func (c *connection) consumeSocketData(data []byte) {

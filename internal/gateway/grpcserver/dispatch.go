@@ -164,7 +164,7 @@ func (w *worker) runBorrowed(writeLimit int) (remainingLimit int) {
 	w.isBorrowed = false
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isWaiting = true; len(w.dirtyConnections) > 0 || w.tick.shouldRead() || len(w.eager.connections) > 0 || w.isStopping || w.hasQueuedCalls {
+	if w.isWaiting = true; len(w.dirtyConnections) > 0 || w.tick.shouldRead() || len(w.eager.connections) > 0 || w.isStopping {
 		w.interruptWait()
 	}
 	return writeLimit

@@ -43,8 +43,6 @@ func newTestHandler() *testHandler {
 
 func (h *testHandler) FinishBatch(bool) {}
 
-func (h *testHandler) StartQueuedCalls() bool { return false }
-
 func (h *testHandler) FindMethod(path string) (*Method, error) {
 	method := &Method{MaxMessageSize: testMessageSize, HasSideEffects: strings.HasSuffix(path, "Write")}
 	switch path {

@@ -14,9 +14,7 @@ type recyclingHandler struct {
 }
 
 func (h *recyclingHandler) FinishBatch(bool) {}
-
-func (h *recyclingHandler) StartQueuedCalls() bool { return false }
-func (h *recyclingHandler) Recycle()               { h.recycleCount++ }
+func (h *recyclingHandler) Recycle()         { h.recycleCount++ }
 
 func (h *recyclingHandler) FindMethod(string) (*Method, error) {
 	return &Method{MaxMessageSize: testMessageSize, HandleMessage: func(stream *Stream, _ []byte) {

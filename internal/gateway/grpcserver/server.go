@@ -57,9 +57,6 @@ type Handler interface {
 	// FinishBatch follows every group of callbacks, before the worker waits for more work. With canDefer, the
 	// worker reads its sockets only in ticks, and the done function of ReadRequests follows any request of the batch.
 	FinishBatch(canDefer bool)
-	// StartQueuedCalls follows the reads of each turn, and precedes FinishBatch. A handler
-	// that starts a bounded number of calls between two of these leaves no backlog in the sockets.
-	StartQueuedCalls() (hasQueuedCalls bool)
 }
 
 // DefaultMaxConnections is the default of Options.MaxConnections.

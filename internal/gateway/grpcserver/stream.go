@@ -164,9 +164,6 @@ func (s *Stream) addTransferredBytes(byteCount int) {
 	}
 }
 
-// IsClosed reports whether the call has ended, for example by a cancellation.
-func (s *Stream) IsClosed() bool { return s.isClosed }
-
 // GetConnectionID returns a number that is unique to the stream's connection within the server.
 func (s *Stream) GetConnectionID() uint64 { return s.connection.id }
 

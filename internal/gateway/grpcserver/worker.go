@@ -15,13 +15,8 @@ import (
 
 const (
 	readBufferSize = 128 << 10
-	// saturationDelay is how long a worker waits while Options.IsSaturated is true, or its handler has queued calls.
+	// saturationDelay is how long a worker waits while Options.IsSaturated is true.
 	saturationDelay = time.Millisecond
-	// A turn reads each socket until it is empty, but at most maxReadPassCount times.
-	// It starts no further pass after maxFullReadCount full reads either, or refusals would take all the time of the answers.
-	maxReadPassCount, maxFullReadCount = 16, 64
-	// maxFlushDelay is how long those reads may delay the output.
-	maxFlushDelay = 20 * time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
 	maxWriteSize = 256 << 10
 	// maxSweepInterval is the resolution of all timeouts.
@@ -64,8 +59,6 @@ type worker struct {
 	isStopping       bool
 	// isBorrowed is true during runBorrowed.
 	isBorrowed bool
-	// hasQueuedCalls is the last result of Handler.StartQueuedCalls.
-	hasQueuedCalls bool
 	// now advances by one interval in each sweep, so that a pause of the server does not count against its clients.
 	now          time.Duration
 	tick         workerTick
@@ -170,27 +163,14 @@ func (w *worker) run() {
 func (w *worker) runTurn(readyDescriptors []int, writeLimit int) (remainingLimit int) {
 	startTime, commandCount := time.Since(w.server.startTime), 0
 	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
-	flushTime, fullReadCount := startTime, 0
-	for passCount, descriptors := 1, readyDescriptors; len(descriptors) > 0; passCount++ {
-		var fullDescriptors []int
-		for _, descriptor := range descriptors {
-			if c := w.connections[descriptor]; c != nil && c.handleReadiness() {
-				fullDescriptors = append(fullDescriptors, descriptor)
-				w.handler.FinishBatch(false)
-				// A pass over many full sockets is long, and the handler's consumer would be idle meanwhile.
-				if now := time.Since(w.server.startTime); now-flushTime >= maxFlushDelay {
-					commandCount += w.runCommands()
-					writeLimit = w.flushConnections(writeLimit)
-					flushTime = time.Since(w.server.startTime)
-				}
-			}
-		}
-		descriptors, fullReadCount = fullDescriptors, fullReadCount+len(fullDescriptors)
-		if len(descriptors) > 0 && (w.isBorrowed || passCount == maxReadPassCount || fullReadCount >= maxFullReadCount || w.isSaturated()) {
-			break
+	for _, descriptor := range readyDescriptors {
+		if c := w.connections[descriptor]; c != nil && c.handleReadiness() {
+			// A pass over many full sockets is long, and the handler's consumer would be idle meanwhile.
+			w.handler.FinishBatch(false)
+			commandCount += w.runCommands()
+			writeLimit = w.flushConnections(writeLimit)
 		}
 	}
-	w.hasQueuedCalls = w.handler.StartQueuedCalls()
 	w.handler.FinishBatch(w.isBorrowed)
 	w.tick.finishReading()
 	commandCount += w.runCommands()
@@ -218,13 +198,6 @@ func (w *worker) waitForSockets() []int {
 	isIdle, shouldRead, sockets := w.isIdle(), w.tick.shouldRead(), w.poller
 	if !shouldRead && len(w.eager.connections) > 0 {
 		shouldRead, sockets = true, w.eager.poller
-	}
-	if w.hasQueuedCalls {
-		w.mutex.Unlock()
-		if isIdle {
-			time.Sleep(saturationDelay)
-		}
-		return w.poller.Poll()
 	}
 	w.isWaiting, w.isParked, w.awaited = isIdle, !shouldRead, sockets
 	w.mutex.Unlock()
