@@ -303,7 +303,7 @@ Another model, which wrote none of these changes, checked them at 413cc6bc. It r
 |---|---|
 | `TestKnownIssueOldestWritesOfClosedLoopClientsExpire` | Now `TestClosedLoopWritersAreServedInOrder`, with the same shard. It adds 160 writers and a limit of the latency. |
 | `TestKnownIssueLoadAboveTheColdCapacityFails` | It expected that no request fails at twice the capacity for 30 s, which no bounded wait allows. `TestOverloadKeepsTheRateOfSuccessesAndIsRefusedPromptly` requires instead that the capacity succeeds and the rest is refused promptly. |
-| `TestKnownIssueOverloadLeavesCallsInTheSocket` | Its second case is now `TestOneTurnReadsAllCallsOfASocket`. Its first forced `IsSaturated`, which point calls no longer cause; `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` blocks the real loop instead. |
+| `TestOneTurnReadsAllCallsOfASocket`, `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection`, `TestCancelledCallLeavesTheQueue` | Deleted with the call queue that they tested (N780). `TestKnownIssueOverloadLeavesCallsInTheSocket`, which they had replaced, is restored unchanged. |
 | `TestOverloadOfAllReplicasRepeatsFewReads` | It follows the product: a read may end with `ErrOverloaded`. Its load and its limits of messages, keys, answers and recovery are unchanged. |
 | `TestClosedLoopClientsDoNotStarveTheBacklog` | Stricter: it allows no status but success. |
 

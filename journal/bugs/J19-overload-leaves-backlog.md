@@ -1,8 +1,7 @@
 # J19: overload leaves a backlog
 
-**Found by** the project's earlier runs. **State:** partly fixed, at a cost in goodput (N780); see [the refusal of an overload](../overload-refusal.md).
-A worker now empties its sockets into a fair queue. `TestOneTurnReadsAllCallsOfASocket`, `TestCallOfAnotherNamespaceOvertakesTheBacklogOfItsConnection` and
-`TestCancelledCallLeavesTheQueue` show it. The rest of this file describes the state before.
+**Found by** the project's earlier runs. **State:** open. A queue in the worker halved the goodput ([N780](N780-refusals-cost-a-gateway-goodput.md)), and was [removed](../overload-refusal.md#the-gateways-call-queue-was-removed).
+`scripts/measure_overload.py gateway` reaches 200,000 open requests, with a p99 of 15 to 28 s for requests and 35 to 51 s for watches. With 5,000 open requests, they are 0.3 s and up to 2.2 s.
 
 - **How it shows:** `BenchmarkOverload` offers five times the peak to a cluster on one core. One new run with 512 MiB served 115% of its peak. Another
   connection recovered 0.8 s after the load, but the flooding connections needed 10 s. The earlier run without a result in 85 s did not recur, and is unexplained.

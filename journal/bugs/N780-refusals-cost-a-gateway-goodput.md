@@ -1,8 +1,8 @@
 # N780: refusals cost an overloaded gateway its goodput
 
-**Found by** `scripts/measure_overload.py gateway`, after the fix of [J19](J19-overload-leaves-backlog.md). **State:** open.
+**Found by** `scripts/measure_overload.py gateway`, after an attempt to fix [J19](J19-overload-leaves-backlog.md). No release has it. **State:** fixed.
 
-- **How it shows:** a gateway on one CPU completes 63 to 80% of its capacity at twice that load, and 42 to 56% at four times. When the calls stayed in its sockets, it completed over 100%, with a p99 of 9 s.
-- **Cause:** a refusal costs up to a tenth of an answer, and lists are not refused. From about four times the capacity, a backlog forms in the sockets again.
-- **Attempts:** see [the refusal of an overload](../overload-refusal.md#what-failed).
-- **Test:** only the script shows it, because it depends on CPU time.
+- **How it showed:** a gateway on one CPU completed 65% of its capacity at twice that load, and 52 to 55% at four times. With 5,000 open requests, its watches fell 8 s behind, and a starved gateway refused thousands of requests.
+- **Cause:** the worker read every call to queue or refuse it. A refusal costs up to a tenth of an answer, and lists were not refused. The delay of the watches was not traced.
+- **Fix:** [the call queue is removed](../overload-refusal.md#the-gateways-call-queue-was-removed), so J19 is open again. The gateway completes 102 to 115% at four times its capacity.
+- **Test:** only the script shows the goodput, because it depends on CPU time. `TestKnownIssueOverloadLeavesCallsInTheSocket` fails if a turn empties a socket again.
