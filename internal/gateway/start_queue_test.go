@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // getLongListRequest returns the first request of a list of keyCount keys, in pages of 70.
@@ -88,6 +90,26 @@ func TestSelectorListsOfASlowShardDelayNoneOfAnotherShard(t *testing.T) {
 		require.Equal(t, len(calls), countFinishedLists(calls), "span %v", slowSpan)
 		require.Len(t, s.gateway.starts.started, 4, "the lists of the slow shard")
 	}
+}
+
+// A shard with scans of 230 ms counts as healthy.
+func TestKnownIssueListsOfASlightlySlowShardDelayThoseOfAnotherShard(t *testing.T) {
+	s, hint := newSyntheticStore(t, Options{}, newIncompressibleValue()), newIntervalHint(1000)
+	s.slowShard, s.slowShardDelay = 2, 230*time.Millisecond
+	for range 100 {
+		s.startList(ListRequest{Span: getNamespaceSpan(1), Hint: hint}, 0)
+	}
+	s.RunFor(2 * time.Second)
+	var calls []*listCall
+	for range 8 {
+		calls = append(calls, s.startList(ListRequest{Span: getNamespaceSpan(2), Hint: hint}, 0))
+	}
+	s.RunFor(unresponsiveTimeout / 2)
+	var violation error
+	if finishedCount := countFinishedLists(calls); finishedCount < len(calls) {
+		violation = fmt.Errorf("only %d lists of the healthy shard have finished", finishedCount)
+	}
+	knownissue.ExpectFailure(t, violation, "lists of the healthy shard")
 }
 
 func TestLongListsOfASlowShardDelayNoneOfAnotherShard(t *testing.T) {

@@ -13,4 +13,4 @@ Each row is one run with 4M objects and 175,000 requests/s, in this order on the
 - **Likely cause:** a shard's queue counts as overloaded after 1.5 s of service, and the caches need longer to load. The gateway does not know that the capacity is about to rise.
 - **Not tried:** a longer time before the first refusal, which would delay the refusals of a lasting overload too, or no refusals while a replica reports that it loads its cache.
 - **Why the refusals stay:** without them, overloaded storage nodes complete 17 to 27% of their capacity and leave outcomes unknown ([D36](D36-overload-collapses.md)).
-- **Test:** only the script shows it.
+- **Test:** `TestKnownIssueShortOverloadOfAColdStartIsRefused` is the expected failure, on a scripted shard.

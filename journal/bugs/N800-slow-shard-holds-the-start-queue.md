@@ -11,4 +11,4 @@
 - **Cost:** up to eight selector lists run at once instead of four. A relist storm was not measured again.
 - **What remains:** a shard with scans of 230 ms counts as healthy. Beside its 100 lists, the eight took up to 2.2 s in the model. With half the proxy's delay, the fix gained nothing: 0.3 to 1.4 s.
   Also, beside 50 unfiltered lists of 58 MB on the slow shard, the same client's list of a healthy shard took up to 22 s, with and without the fix. The cause is unknown; the client's list memory is a guess.
-- **Tests:** `TestSelectorListsOfASlowShardDelayNoneOfAnotherShard` and `TestLongListsOfASlowShardDelayNoneOfAnotherShard` (gateway).
+- **Tests:** `TestSelectorListsOfASlowShardDelayNoneOfAnotherShard` and `TestLongListsOfASlowShardDelayNoneOfAnotherShard` (gateway). `TestKnownIssueListsOfASlightlySlowShardDelayThoseOfAnotherShard` is the expected failure.

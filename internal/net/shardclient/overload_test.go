@@ -213,6 +213,18 @@ func TestKnownIssueFirstRefusalsOfAnOverloadAreLate(t *testing.T) {
 	knownissue.ExpectFailure(t, violation, "was refused after")
 }
 
+// Replicas that load their caches lack capacity for a few seconds, and then clear the backlog well within RequestTimeout.
+func TestKnownIssueShortOverloadOfAColdStartIsRefused(t *testing.T) {
+	var violation error
+	s := startLoadedShard(t, 1)
+	for _, result := range append(s.offerLoad(2, 4*time.Second), s.offerLoad(0.2, 10*time.Second)...) {
+		if result.status == wire.StatusOverloaded {
+			violation = fmt.Errorf("a write was refused at %v", result.endTime)
+		}
+	}
+	knownissue.ExpectFailure(t, violation, "was refused at")
+}
+
 // The shard answers 40 writes of 1 MiB a second.
 func TestClosedLoopWritersAreServedInOrder(t *testing.T) {
 	for _, writerCount := range []int{32, 64, 160} {
