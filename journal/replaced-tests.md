@@ -341,3 +341,8 @@ These follow [the change of mechanism](reported-stalls.md). [Another model](prot
 | `TestLateFillAfterALostMajorityIsRefused` | Stricter: after its sleep of 1 s, it waits until the gateway has been cut off. A slower fill skipped the case, and left a trigger that later cut the gateway off for good ([the trace](rare-seed-failures.md#three-seeds-with-shifted-thresholds)). |
 | `TestGapOfAWidenedFeedDelaysNoEvent` | It replaces the two expected failures of D47 and their control, with the same watches and delay. Stricter: 1 s instead of 10, at most two reads, and watched keys too. |
 | The three tests of `watch/random_test.go` | Each seed runs as before, and again with a backlog for every feed. |
+
+## The limit of connections
+
+`TestLimitsHoldUnderTheSmallestMemoryLimit/connections` and `TestNodeRefusesClientsBeyondItsDescriptors` required that silent connections get a new one refused, which is [D23](bugs/N23-incomplete-handshakes-exceed-memory.md).
+They open the same silent connections, and then as many that complete their handshake. Those must get the next one refused, and the checks of memory, descriptors and the metric are unchanged.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"strings"
 	"syscall"
@@ -114,19 +115,42 @@ func exceedSizeLimits(f *limitsFixture) {
 	require.NoError(f.t, err)
 }
 
+// openConnections returns connections that send nothing, and stay open until the end of the test.
+func openConnections(t *testing.T, address string, count int) (connections []net.Conn) {
+	for range count {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		connections = append(connections, connection)
+	}
+	return connections
+}
+
+// tryHandshake opens an HTTP/2 connection, and reports whether the gateway has answered instead of closing it.
+func tryHandshake(t *testing.T, address string) (connection net.Conn, isAccepted bool) {
+	const prefaceAndSettings = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	connection = openConnections(t, address, 1)[0]
+	require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second)))
+	_, err := io.WriteString(connection, prefaceAndSettings)
+	if err == nil {
+		_, err = connection.Read(make([]byte, 1))
+	}
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	return connection, err == nil
+}
+
 func exceedConnectionLimit(f *limitsFixture) {
 	const expectedLimit = memoryLimitMiB * 16
-	var last net.Conn
-	for range expectedLimit {
-		connection, err := net.Dial("tcp", f.getClientAddress(gatewayID))
-		require.NoError(f.t, err)
-		f.t.Cleanup(func() { _ = connection.Close() })
-		last = connection
-	}
-	// The test's own client has one connection. An accepted one would stay open for a minute.
-	require.NoError(f.t, last.SetReadDeadline(time.Now().Add(20*time.Second)))
-	_, err := last.Read(make([]byte, 1))
+	address := f.getClientAddress(gatewayID)
+	// The test's own client has one connection. A silent one that is not replaced would stay open for a minute.
+	oldest := openConnections(f.t, address, expectedLimit)[0]
+	require.NoError(f.t, oldest.SetReadDeadline(time.Now().Add(20*time.Second)))
+	_, err := oldest.Read(make([]byte, 1))
 	require.ErrorIs(f.t, err, io.EOF)
+	for index := range expectedLimit {
+		_, isAccepted := tryHandshake(f.t, address)
+		require.Equal(f.t, index < expectedLimit-1, isAccepted, "connection %d", index)
+	}
 	require.EqualValues(f.t, expectedLimit, f.getMetric("kshard_client_connections"))
 }
 

@@ -3,7 +3,6 @@ package operations
 import (
 	"crypto/rand"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -49,10 +48,10 @@ func TestNodeRefusesClientsBeyondItsDescriptors(t *testing.T) {
 	node := d.startNodeAfter(t, 1, "ulimit -n 1024")
 	client := connectTo(t, d.getClientAddress(1))
 	waitForPut(t, client, "first")
-	var sockets []net.Conn
+	// New connections replace the silent ones.
+	sockets := openConnections(t, d.getClientAddress(1), 1100)
 	for range 1100 {
-		socket, err := net.Dial("tcp", d.getClientAddress(1))
-		require.NoError(t, err)
+		socket, _ := tryHandshake(t, d.getClientAddress(1))
 		sockets = append(sockets, socket)
 	}
 	waitForLogLine(t, node, "refusing client connections")
