@@ -24,6 +24,8 @@ const (
 	// An operation beside loadedCount others shows whether the latency depends on their number. Its mean covers
 	// loadedSampleCount replies, and so several batches of the leader.
 	loadedCount, loadedSampleCount, baseSampleCount = 4 * congestedWindow, 1024, 16
+	// The queue of many gateways looks like a slow disk to each. From maxUnqueuedLatency on, windows narrow in either case.
+	maxUnqueuedLatency = RequestTimeout / 5
 	// A window that stays at congestedWindow widens after loadedLatencyLifetime, to measure that mean again.
 	loadedLatencyLifetime = 30 * time.Second
 )
@@ -87,7 +89,7 @@ func (s *shardState) adjustWindow(op *operation) {
 	now, initialWindow := s.client.loop.GetTime(), float64(s.client.loop.Tuning.ShardClient.MinWindow)
 	latency, lowestWindow := now-op.admissionTime, min(congestedWindow, initialWindow)
 	// A narrower window does not shorten the delay of a slow disk or a distant follower.
-	if isQueued := s.recordLatency(op.admissionCount, latency); !isQueued {
+	if isQueued := s.recordLatency(op.admissionCount, latency); !isQueued && latency < maxUnqueuedLatency {
 		lowestWindow = initialWindow
 	}
 	// The base latency is bounded, because the queue of other clients raises it too.

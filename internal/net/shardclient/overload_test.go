@@ -183,6 +183,22 @@ func TestSlowCommitsAfterAStallKeepTheInitialWindow(t *testing.T) {
 	}
 }
 
+// Each gateway has few of the shard's operations, so the queue of the others looks like a slow disk.
+func TestOverloadThroughManyGatewaysCausesNoTimeout(t *testing.T) {
+	const duration = 10 * time.Second
+	s := startLoadedShard(t, 100)
+	s.offerLoad(2, 40*time.Second)
+	successCount := 0
+	for _, result := range s.offerLoad(2, duration) {
+		if result.status == wire.StatusOK {
+			successCount++
+		} else {
+			require.Equal(t, wire.StatusOverloaded, result.status)
+		}
+	}
+	require.Greater(t, float64(successCount), 0.9*shardCapacity*duration.Seconds())
+}
+
 func TestOverloadAfterAStallNarrowsTheWindow(t *testing.T) {
 	s := startLoadedShard(t, 8)
 	s.offerLoad(0.5, time.Second)
