@@ -346,3 +346,4 @@ These follow [the change of mechanism](reported-stalls.md). [Another model](prot
 
 `TestLimitsHoldUnderTheSmallestMemoryLimit/connections` and `TestNodeRefusesClientsBeyondItsDescriptors` required that silent connections get a new one refused, which is [D23](bugs/N23-incomplete-handshakes-exceed-memory.md).
 They open the same silent connections, and then as many that complete their handshake. Those must get the next one refused, and the checks of memory, descriptors and the metric are unchanged.
+A model that wrote neither found them as strict as before, and the deleted tests of the gateway's call queue justified.

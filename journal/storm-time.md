@@ -143,6 +143,16 @@ Meanwhile p99 was 82 ms for reads and 140 for writes. An earlier run is void, be
 
 The VM grew faster throughout, by more than the builds differ. The two valid pairs show no cost. Run 1 is the second storm that did not end on a starved host.
 
+The steady load alone, on another VM, with ffe5c548. That build lacks the gateway's call queue and the detector of starved gateways. No request failed.
+
+| Pair | Cores before; after | Read p99 | Write p99 | Longest request |
+|---|---|---|---|---|
+| 1 | 11.2; 12.2 | 15; 15 | 27; 30 | 60; 78 |
+| 2 | 11.6; 12.0 | 15; 16 | 32; 31 | 67; 100 |
+| 3 | 12.0; 11.4 | 17; 16 | 47; **99** | 97; **307** |
+
+The last run missed the SLO, for an unknown reason.
+
 ## What stands in the way
 
 | Target | Obstacle | Measurement | Next step |

@@ -16,6 +16,8 @@ const (
 	exclusiveDuration = 500 * time.Millisecond
 	// After the end of a deletion, the next waits for its duration over gapDivisor, up to maxGap.
 	gapDivisor, maxGap = 8, 500 * time.Millisecond
+	// A deletion that has lasted longDuration was no short one, whatever its number of keys.
+	longDuration = shardclient.RequestTimeout / 4
 	// stallTimeout is the time without a deleted key after which the lists across a deletion have failed anyway.
 	stallTimeout = shardclient.RequestTimeout
 )
@@ -37,7 +39,8 @@ type pacer struct {
 
 // observedDeletion is an unfinished deletion.
 type observedDeletion struct {
-	// startTime is when the view first showed it. isOverlapping is set if an earlier deletion was active then.
+	// startTime is when the view first showed it. isOverlapping is set if an earlier deletion was active then, or one
+	// of longDuration has ended since.
 	startTime     time.Duration
 	isOverlapping bool
 	// minKeyCount is the lowest count of its span so far, and progressTime the last time at which that fell.
@@ -50,15 +53,18 @@ type observedDeletion struct {
 
 // observeState must be called for each state of the view.
 func (p *pacer) observeState(state *cluster.State, now time.Duration) {
+	hasLongEnded := false
 	maps.DeleteFunc(p.deletions, func(id uint64, observed *observedDeletion) bool {
 		isFinished := state.FindDeletion(id) == nil
 		if isFinished {
 			p.gapEnd = max(p.gapEnd, now+min((now-observed.startTime)/gapDivisor, maxGap))
+			hasLongEnded = hasLongEnded || now-observed.startTime >= longDuration
 		}
 		return isFinished
 	})
 	for index, deletion := range state.Deletions {
-		if p.deletions[deletion.ID] != nil {
+		if observed := p.deletions[deletion.ID]; observed != nil {
+			observed.isOverlapping = observed.isOverlapping || hasLongEnded
 			continue
 		}
 		// Two gateways can start theirs at once.
