@@ -347,3 +347,5 @@ These follow [the change of mechanism](reported-stalls.md). [Another model](prot
 `TestLimitsHoldUnderTheSmallestMemoryLimit/connections` and `TestNodeRefusesClientsBeyondItsDescriptors` required that silent connections get a new one refused, which is [D23](bugs/N23-incomplete-handshakes-exceed-memory.md).
 They open the same silent connections, and then as many that complete their handshake. Those must get the next one refused, and the checks of memory, descriptors and the metric are unchanged.
 A model that wrote neither found them as strict as before, and the deleted tests of the gateway's call queue justified.
+
+`TestLimitsHoldUnderTheSmallestMemoryLimit` accepts `Unavailable` with `REFUSED_STREAM` for an evicted read, which [N891](bugs/N891-evicted-response-fails-as-internal.md) put in the place of `unexpected EOF`. Its counts and its limit of memory are unchanged.

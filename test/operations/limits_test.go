@@ -217,8 +217,8 @@ func exceedUnreadLimit(f *limitsFixture, connectionCount, callCount int) {
 	refusedCount := 0
 	for _, stream := range streams {
 		if err := stream.RecvMsg(&pb.RangeResponse{}); err != nil {
-			// The second error ends a response that stalled while others needed its memory.
-			require.Regexp(f.t, "too many response bytes|Internal desc = unexpected EOF", err)
+			// A partly sent response ends with the second error if it has stalled, and with the third if another has evicted it.
+			require.Regexp(f.t, "too many response bytes|Internal desc = unexpected EOF|Unavailable desc = .*REFUSED_STREAM", err)
 			refusedCount++
 		}
 	}
