@@ -6,7 +6,7 @@ It found no wrong answer, and no lost or repeated write or event. Its four defec
 | Defect | Evidence |
 |---|---|
 | [N872](bugs/N872-closed-topic-stays-selectable.md): a watch could join a closed topic, and stay silent. | A test in the model of the watches |
-| [N871](bugs/D38-cpu-shortage-closes-connections.md): after one slow handshake, a queue of stalled ones took up to 275 s to drain instead of under 7. | A test on simulated time |
+| [N871](bugs/N871-slow-handshake-keeps-stalled-ones.md): after one slow handshake, a queue of stalled ones took up to 275 s to drain instead of under 7. | A test on simulated time |
 | [N870](bugs/N870-eviction-prefers-a-large-reader.md): an eviction preferred a large reader to stalled ones. | A test |
 | [N873](bugs/N873-backlog-event-retains-its-reply.md): one event of a feed's backlog retained its whole reply. | Reading |
 

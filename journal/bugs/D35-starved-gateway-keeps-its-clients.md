@@ -14,13 +14,7 @@ In a35e3143 and fea9cf5d, a gateway withdrew at a mean lateness of 25 ms that it
 Beside the early refusal of overloads it no longer did: the gateway stayed, and 263,000 requests failed. A threshold of 15 ms passed one run, but failed the control with unequal pauses.
 
 A [model tester](../testers/cpu-shortage-connections-and-stalls.md) then found three regressions, none of which failed a request on 91f6ae7a:
-
-| Bug | Trigger, with three equal gateways | Result |
-|---|---|---|
-| N880 | A burst of reads under a quota of 0.25 CPUs | All gateways of a client withdrew, and one stayed out for 294 s |
-| N881 | One gateway of v0.6.0, which reports no starvation | Both others withdrew onto it, and 76,000 to 79,000 requests failed |
-| N882 | One restarts while the others are short of CPU time | Both others withdrew onto the idle one, and 36,000 to 50,000 requests failed |
-
+[N880](N880-read-burst-withdraws-gateways.md), [N881](N881-gateways-withdraw-onto-previous-release.md) and [N882](N882-gateways-withdraw-onto-a-restarted-one.md).
 They follow from plain use and were worse than the bug, so the detector is gone, and they with it.
 **The mistake:** an idle gateway is never late, which says nothing about its capacity, and nothing bounded how many gateways withdraw.
 A next attempt needs both: a measure of the others' spare capacity, and a withdrawal of one gateway at a time. A client that balances by its open calls would need neither.

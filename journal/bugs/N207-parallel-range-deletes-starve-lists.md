@@ -28,9 +28,7 @@ Any fixed exclusive time lets longer deletions form a chain, so the rule now fol
 | All six deletions | 44 s | 50 s |
 
 - **Cost:** long deletions run one at a time in the whole cluster, unless two gateways start theirs at once, as they did twice in that run. One that is stuck although its shards answer delays the others by 20 s, once for each gateway.
-- **A failure of its test (N894):** after unrelated changes, seed 3 failed, and 31 too. Two deletions of one key and 15 s each had started at once, and ended over 0.5 s apart. The next one counted as short, and started beside the later one.
-  Now none starts beside a deletion that has outlasted another of 5 s or more. The first slow deletion of few keys can still prolong another beyond 20 s.
-  28 of 30 seeds now pass. Seeds 23 and 59 time out in the test's first move, before any deletion, and are not traced.
+- **A failure of its test:** [N894](N894-slow-deletion-prolongs-another.md).
 - **Limits:** one deletion of over 20 s still fails the requests across it, as the manual says, and one of over 2 minutes fails a backup. Gateways of v0.6.0 keep their former rule.
 
 | Option | Why not (reasoned, not measured) |

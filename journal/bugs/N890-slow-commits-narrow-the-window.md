@@ -6,10 +6,7 @@
 - **Cause:** the window took any latency above its target for a queue. A slow disk delays a write whatever the number of open ones, so the window fell to 64 and stayed there.
 - **Fix:** a gateway compares the latency of operations beside at most 64 others with that beside 256 or more. Unless the second is 1.5 times the first, the window does not fall below its initial 1,024.
 - **Result:** 1,700 writes/s in the first case, and no error in the second. With syncs of 150 ms, 3,000 of 5,000 writes/s succeed, against 3,300 on 91f6ae7a. One run each.
-- **N892, the remainder:** the same tester paused the shard for 5 s first. That left the second mean high, and a narrow window never measured it again. It is now discarded while few operations are open
-  in a whole window, and after 30 s. So an overload that holds a window at 64 widens it every 30 s. That case now takes 1.4 s a write instead of 9.5.
-- **N893, a regression of that fix:** a model reviewer overloaded a scripted shard through 100 gateways. Each took the others' queue for a slow disk, and after 40 s every write timed out. From a latency of 4 s, a window now narrows in any case.
-  With 50 and 100 gateways the shard then completes its capacity without a timeout, but writes take up to 9.7 s, against about 4.5 s before the first fix. `TestOverloadThroughManyGatewaysCausesNoTimeout` shows it; no real processes ran.
+- **Later fixes:** [N892](N892-stall-keeps-the-window-narrow.md) and [N893](N893-many-gateways-keep-wide-windows.md).
 - **Cost:** overloaded storage nodes completed [less](../overload-refusal.md) with the first fix, and were not measured with the later two. A queue delay that the leader reports would replace these guesses.
 - **Limits:** commits of over 4 s still narrow the window. If the disk slows down while over 64 operations are open, the window first narrows for a few round trips. After a stall about as long as the latency of the overload that follows, it stays at 1,024, as on 91f6ae7a.
-- **Tests:** `TestSlowCommitsKeepTheInitialWindow`, `TestSlowCommitsAfterAStallKeepTheInitialWindow`, and `TestOverloadAfterAStallNarrowsTheWindow` for the opposite error.
+- **Test:** `TestSlowCommitsKeepTheInitialWindow`.

@@ -1,0 +1,9 @@
+# N894: a slow range delete of few keys prolongs another, and starves a list
+
+**Found by** seeds 3 and 31 of `TestRangeDeletionsOfFifteenSecondsStarveNoList`, the test of [N207](N207-parallel-range-deletes-starve-lists.md), after unrelated changes. **State:** partly fixed.
+
+- **How it showed:** two deletions of one key and 15 s each started at once, and ended over 0.5 s apart. The next one started beside the later one, and a list across them failed after 20 s.
+- **Cause:** a deletion of at most 2,048 keys counts as short, whatever its duration.
+- **Fix:** none starts beside a deletion that has outlasted another of 5 s or more.
+- **Remainder:** the first slow deletion of few keys can still prolong another beyond 20 s.
+- **Test:** that test, of which 28 of 30 seeds now pass. Seeds 23 and 59 time out in its first move, before any deletion, and are not traced.
