@@ -1,4 +1,5 @@
 # A cluster on six machines in three zones, with two coordinators in each. docs/configuration.md describes every field.
+# Nodes 4 to 6 combine all roles. Under a high load, give each coordinator its own process: see docs/deployment.md#sizing.
 version: 1
 name: production
 shards: 4

@@ -32,7 +32,9 @@ same cluster. A backup without objects never replaces one with objects.
 --revision and --time save a past state, as far back as the retained history reaches.
 
 With --continuous, LOCATION is a directory or a prefix. The command saves a base there, and then the
-changes of every second. Run it as a service: after a restart it continues where it stopped.`,
+changes of every second. Run it as a service: after a restart it continues where it stopped.
+The cluster keeps the history that it has not saved yet, which delays an erasure. After SIGTERM,
+exit status 0 shows that every earlier write is saved.`,
 		Example: `  kshard backup /var/backups/kshard.backup --endpoints 10.0.0.7:2379,10.0.0.8:2379 \
     --cacert pki/ca.crt --cert pki/reader.crt --key pki/reader.key
   kshard backup s3://backups/production --continuous --endpoints 10.0.0.7:2379

@@ -36,7 +36,7 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := command.Flags()
 	flags.StringSliceVar(&connection.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT of one or more gateways")
 	flags.StringVar(&connection.authorityFile, "cacert", "", "CA bundle that verifies the gateways")
-	flags.StringVar(&connection.certificateFile, "cert", "", "admin certificate, or a reader certificate for a command that changes nothing")
+	flags.StringVar(&connection.certificateFile, "cert", "", "admin certificate, or a reader certificate for status, top, backup and list")
 	flags.StringVar(&connection.keyFile, "key", "", "private key of --cert")
 	flags.DurationVar(&connection.timeout, "command-timeout", 15*time.Second, "how long to retry while the cluster does not answer")
 	return connection

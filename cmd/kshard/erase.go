@@ -20,6 +20,7 @@ func newEraseCommand() *cobra.Command {
 		Long: `Remove the values that were replaced or deleted before this command from the databases and logs of
 all nodes. It compacts the history, which takes effect after min_retention, and then rewrites the
 files while the cluster serves. Current objects do not change. The erased history cannot be restored.
+It waits for continuous backups, and for a node whose disk is nearly full.
 
 The command succeeds only once every node has verified its files. It names any node that does not
 answer, and any preserved copy of a database, which it never deletes.`,

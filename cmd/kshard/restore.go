@@ -39,7 +39,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into an empty cluster or etcd, or a part of it into a cluster in use",
 		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
 remaining TTLs, new revisions start above all earlier clusters', and old watches and continue
-tokens expire. A damaged backup or a cluster that holds keys is refused with nothing changed.
+tokens expire. The command changes nothing if the cluster holds keys, or the state cannot be read intact.
+If a base of a continuous backup is damaged, the command warns and uses the previous one.
 
 Stop the API servers first: the cluster refuses clients until the restore has finished. An
 interrupted restore can be repeated.
@@ -62,7 +63,7 @@ From a continuous backup, the command takes the last state, or that of --time or
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, isAbort := &restoreFlags{connectionFlags: addConnectionFlags(command), key: addKeyFlag(command)}, addAbortFlag(command)
-	command.Flags().BoolVar(&flags.isVerifyOnly, "verify-only", false, "check the whole file, and contact no cluster")
+	command.Flags().BoolVar(&flags.isVerifyOnly, "verify-only", false, "check the whole backup, or only the state of --revision or --time, and contact no cluster")
 	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, minRevisionHelp)
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
 	command.Flags().DurationVar(&flags.bumpValidity, "bump-validity", 5*time.Minute, "with --to-etcd, the time that you need to recreate etcd with the printed --bump-revision; the load ends no earlier")

@@ -363,15 +363,20 @@ groups:
         annotations:
           summary: The cluster has no complete backup from the last 25 hours.
           action: Run kshard backup, and check the job that schedules it.
+      # The threshold already exceeds the delay of an outage's alert, so a short "for" suffices.
       - alert: KshardContinuousBackupLags
-        expr: max by (job) (kshard_continuous_backup_lag_seconds) > 60
-        for: 5m
+        expr: |
+          max by (job) (kshard_continuous_backup_lag_seconds) > 60
+            unless on (job) last_over_time(ALERTS{alertstate="firing", alertname=~"Kshard(.*HasNoLeader)"}[2m])
+        for: 15s
         labels: {severity: warning}
         annotations:
           summary: A continuous backup lacks the writes of more than a minute.
           action: Find it in kshard status, and read the output of its command. Remove a retired one with kshard cancel --backup.
       - alert: KshardStandbyLags
-        expr: max by (job) (kshard_standby_lag_seconds) > 60
+        expr: |
+          max by (job) (kshard_standby_lag_seconds) > 60
+            unless on (job) last_over_time(ALERTS{alertstate="firing", alertname=~"Kshard(.*HasNoLeader)"}[2m])
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -223,8 +223,23 @@ tests:
       - {series: 'kshard_standby_lag_seconds{job="kshard"}', values: 0x40}
     promql_expr_test:
       - expr: *fired
-        eval_time: 14m
+        eval_time: 9m45s
         exp_samples: []
       - expr: *fired
-        eval_time: 15m
+        eval_time: 10m15s
         exp_samples: [{labels: '{alertname="KshardContinuousBackupLags"}', value: 1}]
+
+  - name: a shard without a leader stops the backups
+    interval: 15s
+    input_series:
+      - {series: 'kshard_cluster_problems{job="kshard"}', values: 0x160}
+      - {series: 'kshard_shard_has_leader{job="kshard",shard="1"}', values: 1x3 0x80 1x75}
+      # The lag exceeds 60 s at the third scrape after the one that shows the outage, and falls a minute after its end.
+      - {series: 'kshard_continuous_backup_lag_seconds{job="kshard"}', values: 2x3 17+15x84 2x71}
+      - {series: 'kshard_cluster_problems{job="kshard-standby"}', values: 0x160}
+      - {series: 'kshard_shard_has_leader{job="kshard-standby",shard="1"}', values: 0x160}
+      - {series: 'kshard_standby_lag_seconds{job="kshard-standby"}', values: 2+15x160}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KshardShardHasNoLeader"}', value: 2}]
