@@ -1,6 +1,6 @@
 # D1: a coordinator that goes back to v0.5.0 after a catalog recovery diverges
 
-**Found by** [a model's review](../protocol-review-12.md). **State:** enforced.
+**Found by** [a model's review](../protocol-review-12.md). **State:** fixed, except for a plan that v0.6.0 has applied.
 
 - **How it showed:** for one state and the entry that opens the first epoch, the two programs computed the history floors 5000 and 1000.
 - **Cause:** a plan without `--min-revision` leaves the floor to that entry, and v0.5.0 lacks the rule.

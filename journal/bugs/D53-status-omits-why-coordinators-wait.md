@@ -1,6 +1,6 @@
 # D53: status does not say why the coordinators wait for an operator
 
-**Found by** the simulation ([rare seeds](../rare-seed-failures.md)). **State:** fixed.
+**Found by** the simulation ([rare seeds](../rare-seed-failures.md)). **State:** status is fixed. The wait remains, and no fix of it is possible.
 
 - **How it showed:** after a power loss from which a coordinator did not return, `kshard status` said only that a majority must run, although it did.
 - **Cause:** status comes from the catalog's leader, and there was none.

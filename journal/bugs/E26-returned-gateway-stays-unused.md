@@ -1,6 +1,6 @@
 # E26: API servers do not use a returned gateway when status is safe
 
-**Found by** a model tester, on 495467d5. **State:** fixed.
+**Found by** a model tester, on 495467d5. **State:** fixed from format 7, except after a change of the catalog's leader.
 
 - **How it showed:** one gateway returned after 130 s, status was safe, and the other stopped. Requests stalled for 58 s, and kube-controller-manager exited.
 - **Cause:** gRPC's backoff grows to 120 s in upstream's clients, which take no options. Status ignored clients.

@@ -1,6 +1,6 @@
 # E41: the loss of one shard of split leases removed all endpoints from Services
 
-**Found by** a model tester. **State:** fixed.
+**Found by** a model tester. **State:** fixed. Its cost is [a limit of capacity](../../docs/placement.md#indivisible-types).
 
 - **How it showed:** after the split from `kshard help split`, one part was down for 50 s. kube-controller-manager stayed the leader, and marked all nodes and pods as not ready.
 - **Cause:** its watch of leases stalls while any of their shards is down, and its own Lease was on a healthy one.

@@ -1,6 +1,6 @@
 # E8: `--time` gave a state 38 s early after a pause
 
-**Found by** a model tester. **State:** fixed.
+**Found by** a model tester. **State:** fixed, except for states up to 3 s early during faults.
 
 - **How it showed:** the backup or its gateway paused for 40 s. A restore to a time near the end exited 0 with the state from before the pause.
 - **Cause:** only a restart asked the catalog for the missing time marks, and a restore accepted a mark of any age.

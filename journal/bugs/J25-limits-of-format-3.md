@@ -1,6 +1,6 @@
 # J25: three operations do not finish in format 3
 
-**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** two cases are fixed, and the third is open.
+**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** obsolete: formats before 5 no longer run, and the tests of the open case are removed.
 
 ## A leader without the coordinators stayed (fixed)
 

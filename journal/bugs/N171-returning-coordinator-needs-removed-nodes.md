@@ -1,6 +1,6 @@
 # N171: a returning coordinator waits for removed storage nodes
 
-**Found by** [a model tester of the storage witnesses](../testers/storage-witnesses.md), whose report names the script. **State:** fixed in part.
+**Found by** [a model tester of the storage witnesses](../testers/storage-witnesses.md), whose report names the script. **State:** obsolete: v0.6.0 [replaced the storage witnesses](../coordinator-witnesses.md), and removed the tests below.
 
 - **How it showed:** beside a dead coordinator, no put succeeded in 80 s. v0.4.0 stalls for 2 s.
 - **Cause:** its disk check needs a quorum of the storage witnesses that its disk lists, and only the running owner could change that list.

@@ -1,6 +1,6 @@
 # N284: one slow follower stops all writes of a shard with a healthy majority
 
-**Found by** a model tester of the membership fixes. **State:** fixed. It was a regression of the fix of J23.
+**Found by** a model tester of the membership fixes. **State:** fixed, except that such a follower repeats its snapshot (D32). It was a regression of the fix of J23.
 
 - **How it showed:** with a follower behind a link of 2 to 2.5 Mbit/s, and 6.4 MB/s of updates, a put of one byte failed for 18 to 47 s.
 - **Cause:** the leader delayed writes for as long as the follower of a repeated snapshot made any progress. The log for that follower shrinks by whole segments, and each took that long.

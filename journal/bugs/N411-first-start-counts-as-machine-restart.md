@@ -1,6 +1,6 @@
 # N411: a coordinator's first start on this release counts as a restart of its machine
 
-**Found by** [a model tester of the upgrade](../testers/upgrade-procedures.md). **State:** open. It is a cost of the fix of [J1](J1-volume-snapshot.md).
+**Found by** [a model tester of the upgrade](../testers/upgrade-procedures.md). **State:** a part of [D52](J28-outages-that-reach-healthy-nodes.md). Since v0.6.0, the upgrade from v0.4.0 stops all nodes.
 
 - **How it showed:** of three nodes with all roles, one died while another was stopped for its upgrade. The upgraded node waited for `--accept-copied-disk`, and nothing was served.
   A cluster's only coordinator likewise waits for a removed node that its cluster file still names. The manual of v0.4.0 says to delete such a node from the file.

@@ -1,6 +1,6 @@
 # N415: before the activation, a spare that was low on space got no replica
 
-**Found by** [a model tester](../testers/upgrade-procedures.md) of upgrades. **State:** fixed for upgraded spares in format version 4; otherwise open.
+**Found by** [a model tester](../testers/upgrade-procedures.md) of upgrades. **State:** obsolete: formats before 5 no longer run, and the tests of the open case are removed.
 
 - **How it showed:** with 280 of 1,000 MiB free, status said `no spare node has the disk space for 13 MiB`. The dead node could not be removed, and blocked the activation (`low-spare-blocks-repair-in-format-4.py`).
 - **Cause:** since [F23](F23-repair-fills-healthy-disks.md), a repair needs `Report.UsableBytes`, which only format version 5 has. Its substitute `SpareBytes` is zero on such a node.

@@ -1,6 +1,6 @@
 # N433: before format version 5, an undo can get an admin command refused as too old
 
-**Found by** [a model tester of the late fixes](../testers/late-fixes.md), by reading. **State:** open. Only a unit test shows it.
+**Found by** [a model tester of the late fixes](../testers/late-fixes.md), by reading. **State:** obsolete: formats before 5 no longer run, and the tests of the open case are removed.
 
 - **Cause:** that of [N54](N54-admin-call-is-too-old.md). Each read of the format version adds a receipt. The 4,097th receipt of one catalog version makes every call in progress too old.
 - **Effect:** the command fails with an error, and can be repeated.

@@ -1,6 +1,6 @@
 # N532: after a catalog recovery, an override lists a storage node that died before it
 
-**Found by** a model tester of restores and imports. **State:** open. It is a regression of the fix of [N491](N491-recovery-omits-returning-zone.md).
+**Found by** a model tester of restores and imports. **State:** obsolete: v0.6.0 [replaced the storage witnesses](../coordinator-witnesses.md), and removed the tests below.
 v0.4.0 passes the script, so it is also a cost of the fix of [J1](J1-volume-snapshot.md).
 
 - **How it showed:** only zones a and b started after the recovery. Zone b failed, and the coordinator of zone c started without its storage node 6. No put succeeded in 45 s (`recovery-lists-dead-witness.py`).

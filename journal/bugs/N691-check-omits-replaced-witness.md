@@ -1,6 +1,6 @@
 # N691: a disk check omits a replaced witness that holds the only intact LSN
 
-**Found by** `TestListChangesLoseNoAttestedLSN`, seed 220, a model of changes of the witness list. It was not shown on real processes. **State:** fixed.
+**Found by** `TestListChangesLoseNoAttestedLSN`, seed 220, a model of changes of the witness list. It was not shown on real processes. **State:** fixed, except for a list that recurs.
 
 - **How it showed:** witnesses 1 and 2 of three attested an LSN. Node 3 replaced node 2, and node 1 returned on a snapshot before node 3 had merged. The answers of all three current witnesses then confirmed a disk without that LSN.
 - **Cause:** the answers of all witnesses were always a quorum, "since no further evidence exists". The replaced one is further evidence. A check did not ask it, and a merge did not wait for it.

@@ -1,6 +1,6 @@
 # N736: HTTP/1.1 clients that read steadily are aborted as stalled, and none finishes
 
-**Found by** a model tester of the API tier's fixes, at 44844806. **State:** fixed. A fix of E24 introduced it.
+**Found by** a model tester of the API tier's fixes, at 44844806. **State:** fixed, except that many slow readers finish later than on kube-apiserver. A fix of E24 introduced it.
 
 - **Promise:** AS2, P8, and all clients that read finish.
 - **Steps** (`reading-clients-are-aborted.py`): 100 HTTP/1.1 clients read the initial events of 500 ConfigMaps of 20 KB at 500 KB/s each, and start again a second after an abort.
