@@ -8,7 +8,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N623](bugs/N623-stalled-informer-deletes-orphans.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
 | [N624](bugs/N624-stalled-pod-informer-exceeds-quota.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
 | [N641](bugs/N641-backup-continues-across-cluster-rollback.md) | None written. |
-| [D1](bugs/D1-downgrade-after-catalog-recovery.md) | None written. |
+| [D1](bugs/D1-downgrade-after-catalog-recovery.md) | None: only the released programs of v0.5.0 and v0.6.0 take part. |
 | [D4](bugs/D4-stale-boot-record.md) | `TestStaleBootRecordDoesNotAcceptASnapshot` |
 | [N691](bugs/N691-check-omits-replaced-witness.md) | None written. |
 | [D9](bugs/D9-restore-by-earlier-release-lowers-revisions.md) | `TestKnownIssueRestoreByAnEarlierReleaseLowersRevisions` |
@@ -28,7 +28,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D18](bugs/N431-move-to-shard-recovered-in-format-4.md) | `TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory` |
 | [D90](bugs/D90-previous-gateway-refuses-reads-in-a-range-delete.md) | None: the defect is in the program of v0.5.0, and was not reproduced. |
 | [D21](bugs/D21-false-alarm-of-a-former-leader.md) | `TestKnownIssueLosslessRecoveryLeavesAForkOfAFormerLeader` |
-| [D24](bugs/D24-previous-gateway-lets-a-reader-write.md) | None written. |
+| [D24](bugs/D24-previous-gateway-lets-a-reader-write.md) | `TestKnownIssueRenewedReaderOfV060CanWriteOnV050` |
 | [D27](bugs/D27-limits-of-an-erasure.md) | None written. |
 | [N701](bugs/N701-defragment-and-the-write-at-the-compaction-revision.md) | `TestKnownIssueWatchFromTheCompactionRevisionExpiresAfterDefragment` |
 | [E33](bugs/E33-relist-storm-is-slow.md) | None: tests time no real execution. `scripts/measure_load.py storm` shows it. |
@@ -45,6 +45,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D30](bugs/D30-fast-replay-grows-memory.md) | None: the queue is in kube-apiserver's etcd client, and its growth depends on real decoding speed. |
 | [N736](bugs/N736-reading-clients-are-aborted.md) | None: it compares real durations with those of kube-apiserver. |
 | [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | None written. |
+| [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |
 | [N753](bugs/N753-safe-just-before-a-growth.md) | `TestKnownIssueGrowthToFiveVotersDependsOnOneZone` |
 | [D53](bugs/D53-status-omits-why-coordinators-wait.md) | None written. |
