@@ -20,10 +20,10 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D6](bugs/N1-returning-majority.md) | `TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision` |
 | [D7](bugs/J5-replaced-majority-acknowledges.md) | `TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` |
 | [D11](bugs/J2-disputed-replicas-keep-answering.md) | `TestKnownIssueAlteredRecordIsServedUntilAComparison`, `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison`, `TestKnownIssueAlteredBlockCountIsServed`, `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` |
-| [D16](bugs/D16-interrupted-command-applies-late.md) | None written. |
+| [D16](bugs/D16-interrupted-command-applies-late.md) | `TestKnownIssueLateCallAddsAShard` |
 | [N663](bugs/N663-past-ttls-too-long.md) | None written. |
 | [E8](bugs/E8-restore-time-too-early-after-a-pause.md) | None: it depends on the timing of real faults. `TestTimeThatTheLogDoesNotDateIsRefused` checks the bound of 3 s. |
-| [N666](bugs/N666-merged-range-deletes-hide-past-states.md) | None written. |
+| [N666](bugs/N666-merged-range-deletes-hide-past-states.md) | `TestKnownIssueMergedIntervalsHideAStateBetweenDeletions` |
 | [D17](bugs/N5-upgrade-from-v0.1.0-diverges.md) | `TestImportStoresTheCountPagesOfTheFirstRelease` |
 | [D18](bugs/N431-move-to-shard-recovered-in-format-4.md) | `TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory` |
 | [D90](bugs/D90-previous-gateway-refuses-reads-in-a-range-delete.md) | None: the defect is in the program of v0.5.0, and was not reproduced. |
@@ -44,18 +44,18 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N812](bugs/N812-many-watches-hold-the-loop.md) | `TestKnownIssueEventReachesAllItsWatchersInOneStep` |
 | [D30](bugs/D30-fast-replay-grows-memory.md) | None: the queue is in kube-apiserver's etcd client, and its growth depends on real decoding speed. |
 | [N736](bugs/N736-reading-clients-are-aborted.md) | None: it compares real durations with those of kube-apiserver. |
-| [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | None written. |
+| [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | `TestKnownIssueStalledShardHoldsAllWritesInFormat6` |
 | [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |
 | [N753](bugs/N753-safe-just-before-a-growth.md) | `TestKnownIssueGrowthToFiveVotersDependsOnOneZone` |
-| [D53](bugs/D53-status-omits-why-coordinators-wait.md) | None written. |
+| [D53](bugs/D53-status-omits-why-coordinators-wait.md) | `TestKnownIssueSixCoordinatorsWaitAfterAPowerLossAsTheSixthJoins` |
 | [N672](bugs/N672-gap-deletes-standby.md) | `TestKnownIssueStandbyNeedsItsLocationDuringAWholeLoad` |
 | [D55](bugs/D55-two-zones-rolled-back.md) | None: it is a lost majority, after which `recover catalog` is the documented step. |
 | [D43](bugs/J16-throttled-gateway-keeps-clients.md) | `probeThroughPausedGateway`, in `TestPromisesHoldUnderOperatorErrors` |
 | [E26](bugs/E26-returned-gateway-stays-unused.md) | None written. |
 | [D59](bugs/N543-jumbo-frame-loss-stops-small-requests.md) | `TestKnownIssueInstantRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` |
 | [D60](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestGatewaysStayReadyWhileMostNodesAreDown` |
-| [D57](bugs/N562-distant-followers-keep-stalled-leader.md) | None written. |
+| [D57](bugs/N562-distant-followers-keep-stalled-leader.md) | `TestKnownIssueDistantFollowersKeepAStalledLeaderInFormat6` |
 | [N894](bugs/N894-slow-deletion-prolongs-another.md) | None written. |
 | [N831](bugs/N831-resumed-watches-stall-during-splits.md) | `TestKnownIssueLargeEventsOfManyPartsAreReadRepeatedly` |
 | [N800](bugs/N800-slow-shard-holds-the-start-queue.md) | `TestKnownIssueListsOfASlightlySlowShardDelayThoseOfAnotherShard` |
@@ -63,7 +63,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D31](bugs/D31-altered-value-stops-index-builds.md) | None written. |
 | [D77](bugs/N204-distant-destination-limits-move-rate.md), [N435](bugs/N435-moves-delay-expiry.md) | `TestKnownIssueDefaultSendBufferLimitsTheCopyRate`, `TestKnownIssueMovesDelayExpiry` |
 | [D62](bugs/D62-shard-waits-for-its-longest-log.md) | `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` |
-| [D63](bugs/N229-recovery-selects-small-disks.md) | None written. |
+| [D63](bugs/N229-recovery-selects-small-disks.md) | `TestKnownIssueNewControllerSelectsSmallNodesInFormat6` |
 | [D64](bugs/N226-added-shards-get-no-keys.md) | `TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards` |
 | [D65](bugs/D65-very-distant-follower-is-never-safe.md) | `TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne` |
 | [D33](bugs/N225-removed-shard-keeps-disk-full.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart` |

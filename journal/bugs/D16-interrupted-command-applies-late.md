@@ -9,4 +9,4 @@
 - **Limit:** no protocol can tell an interrupted client from one that waits for its reply, so a call can apply up to 35 s after its start. A coordinator that has run for less than 30 s knows no old version.
   `shard add`, `node remove` and `recover` have no start version, and do not expire. The state machine checks their preconditions.
 - **Cost:** one repetition for a command that waits out an outage of over 30 s.
-- **Test:** `TestLateCallTakesEffectOnlyIfItsClientRepeatsIt`.
+- **Test:** `TestLateCallTakesEffectOnlyIfItsClientRepeatsIt`. `TestKnownIssueLateCallAddsAShard` is the expected failure.

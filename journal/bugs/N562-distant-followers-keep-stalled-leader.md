@@ -7,4 +7,4 @@
 - **Cause:** one number reports both a follower's links and its disk, so `recordReport` takes a quorum latency above `stalledDiskLatency` for a stall. The controller's `listSuccessors` omits each follower that is 750 ms away or more.
 - **Variant:** packet loss delays the transfer below 1 s too. With `DELAY_MS=400 LOSS_PERCENT=2`, two of three runs exceeded the limit of 26 s, by up to 2 s.
 - **Fix:** a heartbeat response has the follower's disk latency in its own field. The variant was not rerun. See [reported-stalls.md](../reported-stalls.md) for measurements and costs.
-- **Test:** `TestDistantFollowersReplaceAStalledLeader` (controller).
+- **Test:** `TestDistantFollowersReplaceAStalledLeader` (controller). `TestKnownIssueDistantFollowersKeepAStalledLeaderInFormat6` is the expected failure of format 6.

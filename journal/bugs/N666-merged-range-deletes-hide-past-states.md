@@ -6,4 +6,4 @@
   It gives the state before the interval. The last state and all later ones are exact, and a backup that is current never reads a merged interval.
 - **Change:** a restore named that substitution only for `--revision`. It now does for `--time` too.
 - **Rejected:** keeping all intervals that a backup holds, which would unbound each shard's replicated state. The log cannot infer them, since other writes interleave with the deletes.
-- **Test:** `TestHiddenIntervalsAreMergedAboveTheirSizeLimit` shows the merge.
+- **Test:** `TestHiddenIntervalsAreMergedAboveTheirSizeLimit` shows the merge. `TestKnownIssueMergedIntervalsHideAStateBetweenDeletions` is the expected failure.

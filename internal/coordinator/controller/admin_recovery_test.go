@@ -88,15 +88,14 @@ func TestRemovalOfARecoveredShardWaitsForItsSuccessor(t *testing.T) {
 }
 
 func TestRecoverySelectsNodesOnWhichTheShardFits(t *testing.T) {
-	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, false))
+	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, startCluster(t, 1, 7), false))
 }
 
 func TestNewControllerSelectsNodesOnWhichALostShardFits(t *testing.T) {
-	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, true))
+	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, startCluster(t, 1, 7), true))
 }
 
-func checkRecoveryAvoidsSmallNodes(t *testing.T, shouldRestartCoordinators bool) error {
-	c := startCluster(t, 1, 7)
+func checkRecoveryAvoidsSmallNodes(t *testing.T, c *testCluster, shouldRestartCoordinators bool) error {
 	c.storePods()
 	replicas := c.GetStatus().Shards[0].Replicas
 	var plan admin.ShardRecovery

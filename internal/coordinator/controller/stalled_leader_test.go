@@ -155,8 +155,7 @@ func TestSlowLeaderBesideASlowShardFailsNoRangeDelete(t *testing.T) {
 
 // checkDistantLeaderReplacement gives all links roundTrip and stalls the leader's disk. It returns an error unless
 // another leader commits a put within 10 s plus 20 round trips.
-func checkDistantLeaderReplacement(t *testing.T, roundTrip time.Duration) error {
-	c := startCluster(t, 1, 3)
+func checkDistantLeaderReplacement(t *testing.T, c *testCluster, roundTrip time.Duration) error {
 	leader := c.GetStatus().Shards[0].Leader
 	c.delayLinks(roundTrip, func(_, _ domain.NodeID) bool { return true })
 	c.putKey(podKey, 1)
@@ -180,8 +179,10 @@ func checkDistantLeaderReplacement(t *testing.T, roundTrip time.Duration) error 
 }
 
 func TestDistantFollowersReplaceAStalledLeader(t *testing.T) {
-	t.Run("round trip below 1 s", func(t *testing.T) { require.NoError(t, checkDistantLeaderReplacement(t, 900*time.Millisecond)) })
-	require.NoError(t, checkDistantLeaderReplacement(t, 1100*time.Millisecond))
+	t.Run("round trip below 1 s", func(t *testing.T) {
+		require.NoError(t, checkDistantLeaderReplacement(t, startCluster(t, 1, 3), 900*time.Millisecond))
+	})
+	require.NoError(t, checkDistantLeaderReplacement(t, startCluster(t, 1, 3), 1100*time.Millisecond))
 }
 
 func TestStalledLeaderIsReplacedBesideAStalledFollower(t *testing.T) {
