@@ -1,6 +1,6 @@
 # J5: a majority that was given up acknowledges a write
 
-Found by the project's earlier reviews, and reproduced by a model tester of the documented limits.
+Found by the project's earlier reviews, and reproduced by a model tester of the documented limits. **State:** fixed, except for a delayed reply (D7), for which no fix is possible.
 
 **How it showed.** Two of three replicas were paused with an update in flight. After `recover shard`, a second writer updated the key from the same revision. The two
 resumed and acknowledged the first update too.

@@ -1,6 +1,7 @@
 # N1: a returning majority served the cluster that a catalog recovery had replaced
 
 - **Found by:** a model tester of the operator's tools.
+- **State:** fixed, except for a majority that reaches no recovered node (D6), for which no fix is possible.
 - **How it showed:** Updates from one revision succeeded in both clusters. A returning minority did not exit either.
 - **Cause:** A node halted only if most configured nodes were of another cluster.
 - **Fix:** A recovered cluster's ID keeps 16 bits of the former one and has a generation (see N55), because nodes of different clusters exchange nothing but their IDs. A node halts as soon as it meets one of a later generation. Nodes of an earlier one cannot outvote it.

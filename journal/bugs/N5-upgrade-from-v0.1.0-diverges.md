@@ -1,6 +1,7 @@
 # N5: the upgrade from v0.1.0 makes a lagging replica differ (fixed in part)
 
 - **Found by:** a model tester of the operator's tools.
+- **State:** partly fixed. The rest is D17.
 - **How it showed:** A replica that missed a move under v0.1.0 raised `no_majority` after the upgrade. No wrong answer was seen.
 - **Cause:** `shouldDeferPages`, which came after v0.1.0 without a flag in the entry, so the two releases store different count pages for one entry.
 - **Fix:** When a database opens, its replica drops the log entries that a release before v0.3.0 has applied, which the missing term records show. A follower that lacks them gets a snapshot.
