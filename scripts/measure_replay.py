@@ -1,28 +1,30 @@
 #!/usr/bin/env python3
 """Measures the CPU time that the storage nodes of a `kshard dev` cluster spend on one replayed event.
 
-After the reference load, etcdctl replays the load's changes of pods several times, with their previous values. The time
-of the same nodes at rest is subtracted. The exit status is 1 if the load fails or the replays differ.
+After the reference load, etcdctl replays the load's changes of pods through each gateway, with their previous values.
+`perf` samples the nodes, whose other work would hide the replays' share. That share includes reading, verifying and
+encoding, but not sending. The exit status is 1 if the load fails or the replays differ.
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
-import os
 import shlex
 import signal
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from measure_load import Cluster
 
 PREFIX = "/registry/pods/"
 LAST_KEY = PREFIX + "default/end-of-replay"
-# The compactions that follow the load end within this time.
-SETTLE_SECONDS = 20
+SAMPLES_PER_SECOND, PROFILER_START_SECONDS = 997, 2
+REPLAY_FUNCTIONS = ("mvcc.(*Store).ReadChanges", "wire.(*ChangesReply).Code")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,16 +38,16 @@ def parse_arguments() -> argparse.Namespace:
     add("--objects", type=int, default=1_000_000, help="number of objects")
     add("--rate-scale", type=float, default=1, help="factor on 150,000 reads/s and 25,000 writes/s")
     add("--duration", type=int, default=20, help="seconds of the load")
-    add("--replays", type=int, default=3, help="number of replays")
     add("--server-flags", type=shlex.split, default=[], help="further flags of `kshard dev`, as --server-flags='...'")
     parser.set_defaults(shards=12, storage_nodes=6, gateways=4, port=23790, pod_fraction=1 / 3, pod_shards=1)
     parser.set_defaults(breakdown=False, run_flags=[], during=None)
     return parser.parse_args()
 
 
-def read_cpu_seconds(process_ids: list[int]) -> float:
-    rows = [Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split() for process_id in process_ids]
-    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+def count_replay_samples(profile: Path) -> int:
+    command = ["perf", "script", "--input", str(profile), "--fields", "ip,sym", "--no-inline"]
+    stacks = subprocess.check_output(command, text=True, errors="replace").split("\n\n")
+    return sum(any(name in stack for name in REPLAY_FUNCTIONS) for stack in stacks)
 
 
 def write_last_key(etcdctl: list[str]) -> int:
@@ -70,32 +72,30 @@ def replay_events(etcdctl: list[str], first_revision: int, last_revision: int) -
 
 def measure_replays(cluster: Cluster, report_directory: Path) -> int:
     options = cluster.options
-    etcdctl = ["taskset", "-c", options.generator_cpus, options.etcdctl, "--endpoints", cluster.endpoints, "-w", "json"]
-    first_revision = write_last_key(etcdctl) + 1
-    subprocess.run([*etcdctl, "del", LAST_KEY], check=True, stdout=subprocess.DEVNULL)
+    etcdctl = ["taskset", "-c", options.generator_cpus, options.etcdctl, "--write-out", "json", "--endpoints"]
+    clients = [[*etcdctl, endpoint] for endpoint in cluster.endpoints.split(",")]
+    first_revision = write_last_key(clients[0]) + 1
+    subprocess.run([*clients[0], "del", LAST_KEY], check=True, stdout=subprocess.DEVNULL)
     if cluster.run_scenario("steady", "steady", report_directory) != 0:
         return 1
-    last_revision = write_last_key(etcdctl)
-    nodes = json.loads(cluster.run_admin_command("status", "--output", "json"))["nodes"]
-    process_ids = [node["pid"] for node in nodes if "storage" in node["roles"]]
-    time.sleep(SETTLE_SECONDS)
+    last_revision = write_last_key(clients[0])
 
-    results = set()
-    for _ in range(options.replays):
-        start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(process_ids)
-        event_count, digest = replay_events(etcdctl, first_revision, last_revision)
-        duration, end_cpu_seconds = time.monotonic() - start_time, read_cpu_seconds(process_ids)
-        time.sleep(duration)
-        replay_seconds, idle_seconds = (
-            end_cpu_seconds - start_cpu_seconds,
-            read_cpu_seconds(process_ids) - end_cpu_seconds,
-        )
-        print(
-            f"{event_count} events in {duration:.1f} s: {replay_seconds:.2f} CPU-seconds, {idle_seconds:.2f} at rest, "
-            f"{(replay_seconds - idle_seconds) / event_count * 1e6:.1f} µs per event"
-        )
-        results.add(digest)
-    return int(len(results) != 1)
+    nodes = json.loads(cluster.run_admin_command("status", "--output", "json"))["nodes"]
+    process_ids = ",".join(str(node["pid"]) for node in nodes if "storage" in node["roles"])
+    profile = report_directory / "replays.perf"
+    command = ["perf", "record", "--quiet", "-g", "--event", "cpu-clock", "--freq", str(SAMPLES_PER_SECOND)]
+    with (
+        subprocess.Popen([*command, "--pid", process_ids, "--output", str(profile)]) as profiler,
+        contextlib.ExitStack() as cleanup,
+        ThreadPoolExecutor() as executor,
+    ):
+        cleanup.callback(profiler.terminate)
+        time.sleep(PROFILER_START_SECONDS)
+        results = list(executor.map(lambda client: replay_events(client, first_revision, last_revision), clients))
+    event_count, sample_count = sum(count for count, _ in results), count_replay_samples(profile)
+    microseconds = sample_count / SAMPLES_PER_SECOND / event_count * 1e6
+    print(f"{len(results)} replays, {event_count} events, {sample_count} samples: {microseconds:.1f} µs per event")
+    return int(len(set(results)) != 1)
 
 
 def main() -> int:
