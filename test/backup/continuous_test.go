@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -165,4 +167,39 @@ func TestGapLeadsToANewBaseThatAStandbyLoads(t *testing.T) {
 	require.Zero(t, follower.WaitForExit(t))
 	require.Equal(t, source.readState(t, 0), standby.readState(t, 0))
 	standby.requireFailure(t, "not empty", "restore", location, "--follow")
+}
+
+func TestCompactionOfAnIdleClusterEndsNoChain(t *testing.T) {
+	t.Parallel()
+	source, location := startSingleNode(t, 2), filepath.Join(t.TempDir(), "archive")
+	runBackup := func(expected string, whileRunning func()) string {
+		process := source.startSubcommand(t, "backup", location, "--continuous")
+		waitForOutput(t, process, expected)
+		whileRunning()
+		process.Stop(t)
+		require.Contains(t, process.ReadLog(t), "stopped after revision")
+		return process.ReadLog(t)
+	}
+	var lastChangeRevision int64
+	runBackup("saved a base", func() {
+		source.putValue(t, secretKey, "replaced")
+		lastChangeRevision = source.putValue(t, secretKey, "last")
+	})
+	// The restart skips revisions, which the second run adds to the log, and then no longer holds.
+	source.Restart(t)
+	runBackup("continuing backup", func() {})
+	output := runBackup("continuing backup", func() {
+		harness.WaitUntil(t, "the last change is compacted", func() error {
+			response, err := source.client.Get(t.Context(), secretKey)
+			if err == nil {
+				_, _ = source.client.Compact(t.Context(), response.Header.Revision) // A repetition is refused.
+				_, err = source.client.Get(t.Context(), secretKey, clientv3.WithRev(lastChangeRevision))
+			}
+			if !errors.Is(err, rpctypes.ErrCompacted) {
+				return fmt.Errorf("a read of revision %d has the error %v", lastChangeRevision, err)
+			}
+			return nil
+		})
+	})
+	require.NotContains(t, output, "new base")
 }

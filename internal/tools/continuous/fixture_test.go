@@ -54,6 +54,8 @@ type fakeCluster struct {
 	// changes are puts of distinct keys.
 	changes []domain.KeyValue
 	hidden  []wire.HiddenInterval
+	// compactRevision hides the changes below it from ingest.ReadChanges.
+	compactRevision domain.Revision
 }
 
 type bytesCodec struct{}
@@ -132,6 +134,12 @@ func (c *fakeCluster) answerGateway(request ingest.Request) *ingest.Reply {
 			if change.ModRevision > request.After && change.ModRevision <= request.Revision && request.Span.ContainsKey(change.Key) {
 				reply.KeyValues = append(reply.KeyValues, change)
 			}
+		}
+		// As in a shard, a span without a compacted change has no gap, unless it is an absent key.
+		isAbsentKey := request.Span == keyspace.NewKeySpan(request.Span.Start) && len(reply.KeyValues) == 0
+		hasCompactedChange := slices.ContainsFunc(reply.KeyValues, func(change domain.KeyValue) bool { return change.ModRevision < c.compactRevision })
+		if request.Operation == ingest.ReadChanges && (hasCompactedChange || (isAbsentKey && request.After < c.compactRevision)) {
+			return &ingest.Reply{HasGap: true}
 		}
 		for _, interval := range c.hidden {
 			if interval.After < request.Revision && interval.End > request.After+1 {

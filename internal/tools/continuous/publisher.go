@@ -38,7 +38,7 @@ func (s *session) publishSegments(ctx context.Context, isFollowing bool) error {
 		switch err := s.followChanges(ctx); {
 		case errors.Is(err, clusterclient.ErrHistoryGap):
 			s.ReportMessage("warning: a compaction or a recovery has removed changes after revision %d; taking a new base", s.last.Through)
-		case errors.Is(err, errRolledBack):
+		case errors.Is(err, errRolledBack) || errors.Is(err, errUnconfirmedHistory):
 			s.ReportMessage("warning: %v; taking a new base", err)
 		default:
 			return err

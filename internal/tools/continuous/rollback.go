@@ -1,14 +1,17 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
@@ -16,6 +19,9 @@ import (
 
 // errRolledBack ends a chain whose cluster has restarted on older copies of its disks, and has issued its revisions again.
 var errRolledBack = errors.New("the cluster was rolled back")
+
+// errUnconfirmedHistory ends a chain for which checkHistory cannot exclude a rollback.
+var errUnconfirmedHistory = errors.New("a rollback of the cluster cannot be excluded without its history")
 
 // identifyLastChange returns previous if changes is empty.
 func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (archive.ChangeID, error) {
@@ -27,19 +33,20 @@ func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (a
 	return archive.ChangeID{Key: []byte(last[0].Key), Revision: last[0].ModRevision, Checksum: crc32.ChecksumIEEE(last[0].Value)}, err
 }
 
-// checkHistory follows the read of the changes from previous to target. It fails if they belong to another history than previous.
+// checkHistory follows the read of the changes from previous to target. It fails if they may belong to another history than previous.
 // Calls outlast a restart of the cluster, so every segment needs it.
 func (s *session) checkHistory(ctx context.Context, previous archive.Header, target archive.Mark) error {
 	if target.Revision < previous.Through {
 		return fmt.Errorf("%w from revision %d to %d", errRolledBack, previous.Through, target.Revision)
 	}
-	for _, check := range []func(context.Context, archive.Header) error{s.checkLastChange, s.checkEmptyInterval} {
-		// The backup holds no history below its last segment.
-		if err := check(ctx, previous); err != nil && !errors.Is(err, clusterclient.ErrHistoryGap) {
-			return err
-		}
+	err := s.checkLastChange(ctx, previous)
+	if err == nil {
+		err = s.checkEmptyInterval(ctx, previous)
 	}
-	return nil
+	if errors.Is(err, clusterclient.ErrHistoryGap) {
+		return fmt.Errorf("%w from revision %d on, which is compacted", errUnconfirmedHistory, previous.LastChange.Revision)
+	}
+	return err
 }
 
 // checkLastChange fails unless the cluster has the LastChange of previous.
@@ -48,7 +55,12 @@ func (s *session) checkLastChange(ctx context.Context, previous archive.Header) 
 	if len(expected.Key) == 0 {
 		return nil
 	}
-	page, err := s.cluster.ReadChanges(ctx, keyspace.NewKeySpan(string(expected.Key)), expected.Revision-1, expected.Revision, minPageBytes)
+	span := keyspace.NewKeySpan(string(expected.Key))
+	page, err := s.cluster.ReadChanges(ctx, span, expected.Revision-1, expected.Revision, minPageBytes)
+	if errors.Is(err, clusterclient.ErrHistoryGap) {
+		// The backup holds no history below its last segment, but a put outlasts the compaction of its change.
+		page.Changes, err = s.readLiveVersion(ctx, span, max(previous.Through, s.sampler.getState().CompactRevision))
+	}
 	if err != nil {
 		return err
 	}
@@ -57,6 +69,15 @@ func (s *session) checkLastChange(ctx context.Context, previous archive.Header) 
 		return fmt.Errorf("%w: it no longer has the saved change of key %.100q at revision %d", errRolledBack, expected.Key, expected.Revision)
 	}
 	return err
+}
+
+// readLiveVersion returns clusterclient.ErrHistoryGap if the key of span is absent at revision, or the cluster refuses the read.
+func (s *session) readLiveVersion(ctx context.Context, span keyspace.Span, revision domain.Revision) ([]domain.KeyValue, error) {
+	reply, err := s.cluster.CallGateway(ctx, ingest.Request{Operation: ingest.ReadPage, ID: s.cluster.State.ClusterID, Span: span, Revision: revision})
+	if len(reply.KeyValues) > 0 || errors.Is(err, admin.ErrUnavailable) || ctx.Err() != nil {
+		return reply.KeyValues, cmp.Or(err, context.Cause(ctx))
+	}
+	return nil, clusterclient.ErrHistoryGap
 }
 
 // checkEmptyInterval fails if the cluster has a change between the LastChange of previous and its end.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/leaseid"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient/clustertest"
@@ -249,6 +251,38 @@ func TestRollbackOfAnIdleClusterStartsANewChain(t *testing.T) {
 	writer.waitForMessage("rolled back", 1)
 	writer.stopCleanly()
 	require.Len(t, readObjects(t, archived, archive.Target{}), 1)
+}
+
+func TestCompactionHidesNoRollback(t *testing.T) {
+	t.Parallel()
+	for name, rollBack := range map[string]func(source *fakeCluster, lastChangeRevision domain.Revision){
+		"no rollback":  nil,
+		"lost change":  func(source *fakeCluster, _ domain.Revision) { source.changes = nil },
+		"added change": func(source *fakeCluster, revision domain.Revision) { source.addChange(revision+1, 0, 0) },
+		"another value": func(source *fakeCluster, _ domain.Revision) {
+			source.changes[0].Value = payload.EncodeWithChecksum(source.changes[0].Key, []byte("other"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := startFakeCluster(t)
+			archived, _ := createArchive(t)
+			writer := source.startWriter(archived)
+			writer.waitForMessage(savedMessage, 1)
+			lastChangeRevision := source.putKey()
+			waitForRevision(t, archived, lastChangeRevision+2000)
+			writer.stopCleanly()
+			source.edit(func(revision domain.Revision) {
+				if source.compactRevision = revision; rollBack != nil {
+					rollBack(source, lastChangeRevision)
+				}
+			})
+			writer = source.startWriter(archived)
+			writer.stopCleanly()
+			require.Equal(t, rollBack != nil, strings.Contains(writer.readLog(), "taking a new base"), writer.readLog())
+			require.Len(t, readObjects(t, archived, archive.Target{}), len(source.changes))
+		})
+	}
 }
 
 func TestVerifierReachesARestorableSegmentThatIsNotTheLast(t *testing.T) {
