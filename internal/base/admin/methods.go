@@ -34,10 +34,10 @@ var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, Me
 // NeedsCallID reports whether a call of method may change the cluster.
 func NeedsCallID(method string) bool { return !slices.Contains(readOnlyMethods, method) }
 
-// NeedsStartVersion reports whether a late call of method with body could revert a later command.
+// NeedsStartVersion reports whether a late call of method with body must expire, or could revert a later command.
+// That holds for each change of an operator, also a future one.
 func NeedsStartVersion(method string, body any) bool {
-	methods := []string{MethodSplit, MethodMove, MethodCancel, MethodRemoveShard, MethodDrainNode, MethodSetRule, MethodClearRules, MethodSetBalancer, MethodSettings, MethodAddIndex, MethodRemoveIndex}
-	return slices.Contains(methods, method) && body != SettingsRequest{}
+	return NeedsCallID(method) && method != MethodRecordBackup && body != SettingsRequest{}
 }
 
 // StatusRequest selects the detail of a Status.

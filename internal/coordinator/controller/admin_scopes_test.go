@@ -104,6 +104,29 @@ func TestLateCallTakesEffectOnlyIfItsClientRepeatsIt(t *testing.T) {
 	require.Zero(t, c.nodes[gatewayID].View.GetState().Settings.MinRetention)
 }
 
+func TestLateCallWithoutAScopeExpires(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	countShards := func() int {
+		c.RunFor(2 * time.Second)
+		return len(c.nodes[gatewayID].View.GetState().ListDataShards())
+	}
+	addShard := c.startCommand(testCommand{admin.MethodAddShard, admin.AddShardRequest{Token: 1}})
+	otherCalls := []func() bool{
+		c.startCommand(testCommand{admin.MethodRemoveNode, admin.NodeRequest{Node: firstStorageID}}),
+		c.startCommand(testCommand{admin.MethodRecoverShard, admin.RecoverShardRequest{Shard: 1}}),
+		c.startCommand(testCommand{admin.MethodRemoveBackup, admin.RemoveBackupRequest{ArchiveID: 1}}),
+		c.startCommand(testCommand{admin.MethodFinishUpgrade, nil}),
+	}
+	c.RunFor(40 * time.Second)
+	require.True(t, addShard())
+	for _, sendCall := range otherCalls {
+		require.True(t, sendCall())
+	}
+	require.Equal(t, 1, countShards())
+	require.False(t, addShard(), "the repetition")
+	require.Equal(t, 2, countShards())
+}
+
 func TestRefusedCallSupersedesNoCall(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	sendCall := c.startCommand(testCommand{admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)}})
