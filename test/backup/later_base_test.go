@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 func TestStandbyStaysPromotableWhileItLoadsALaterBase(t *testing.T) {
@@ -132,9 +134,124 @@ func TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain(t *test
 	_, err := unfinished.AdvanceStandby(t.Context(), record)
 	require.NoError(t, err)
 	log.putValue("above the limit", "")
-	end := log.publishSegment()
-	standby.startSubcommand(t, "restore", log.location, "--follow")
+	log.publishSegment()
+	waitForOutput(t, standby.startSubcommand(t, "restore", log.location, "--follow"), "the log needs 1 more segments")
+	stored, err := unfinished.Cluster.CallGateway(t.Context(), ingest.Request{Operation: ingest.Advance, Revision: log.next.Through})
+	require.NoError(t, err)
+	for page, err := range unfinished.Cluster.ReadPages(t.Context(), ingest.Request{Operation: ingest.ReadStored, ID: unfinished.ID, Revision: stored.Revision}) {
+		require.NoError(t, err)
+		require.Empty(t, page, "the follower has stored the segment under the former limit")
+	}
+	standby.waitForStandby(t, log.publishSegment())
+	standby.requirePromotionOfIngest(t, unfinished.ID)
+	require.Equal(t, log.state, standby.readState(t, 0))
+}
+
+// requirePromotionOfIngest promotes without the location, and fails if a command has replaced the data of ingestID.
+func (c testCluster) requirePromotionOfIngest(t *testing.T, ingestID uint64) {
+	current, _ := c.openStandby(t)
+	require.Equal(t, ingestID, current.ID, "the follower has deleted the data")
+	c.RequireSubcommand(t, "restore", "--promote")
+}
+
+func interruptAt(operation ingest.Operation, planned interruption) *interruption {
+	planned.isSelected = func(request *ingest.Request) bool { return request.Operation == operation }
+	return &planned
+}
+
+func TestStandbyKeepsItsDataIfARecoveryReturnsAKey(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, _ := standby.openStandby(t)
+	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
+	log.putValue("unchanged", "")
+	log.putValue(secretKey, "recovered")
+	state, object := log.state[secretKey], log.objects[secretKey]
+	log.putValue(secretKey, "lost")
+	log.putValue("lost", "")
+	lost := log.publishSegment()
+	standby.waitForStandby(t, lost)
+	log.state[secretKey], log.objects[secretKey] = state, object
+	delete(log.state, "lost")
+	log.next.Through += 1000
+	standby.waitForStandby(t, log.startChain())
+	waitForOutput(t, follower, "1 objects get new resourceVersions")
+	log.putValue("later", "")
+	standby.waitForStandby(t, log.publishSegment())
+	standby.requirePromotionOfIngest(t, first.ID)
+	actual := standby.readState(t, 0)
+	require.Greater(t, actual[secretKey].ModRevision, int64(lost.Revision))
+	state.ModRevision = actual[secretKey].ModRevision
+	log.state[secretKey] = state
+	require.Equal(t, log.state, actual)
+}
+
+// The first follower is paused inside a batch that the location then loses. Its call arrives after the skip that replaces the batch.
+func TestSkipReplacesAPartlyStoredBatch(t *testing.T) {
+	t.Parallel()
+	for _, isSkip := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSkip=", isSkip), func(t *testing.T) {
+			t.Parallel()
+			log, standby := startScriptedStandby(t)
+			first, _ := standby.openStandby(t)
+			paused := standby.startProxiedCommand(t, interruptAt(ingest.Store, interruption{isPause: true}), "restore", log.location, "--follow")
+			log.putValue("kept", "")
+			log.putValue("deleted in the gap", "")
+			publish := log.publishSegment
+			if isSkip {
+				publish = log.startChain
+			}
+			lostSequence := publish().Sequence
+			paused.waitForInterruption(t)
+			require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{fmt.Sprintf("%016d", lostSequence)}))
+			log.deleteKey("deleted in the gap")
+			end := log.startChain()
+			standby.startSubcommand(t, "restore", log.location, "--follow")
+			standby.waitForStandby(t, end)
+			paused.resume()
+			waitForOutput(t, paused.Process, "following after "+fmt.Sprint("revision ", end.Revision))
+			standby.requirePromotionOfIngest(t, first.ID)
+			require.Equal(t, log.state, standby.readState(t, 0))
+		})
+	}
+}
+
+func TestPromotionRevertsASkipAndTheSegmentThatItReplaces(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, _ := standby.openStandby(t)
+	log.putValue("in the segment", "")
+	lostSequence := log.publishSegment().Sequence
+	standby.startProxiedCommand(t, interruptAt(ingest.Store, interruption{isAfterCall: true}), "restore", log.location, "--follow").waitForInterruption(t)
+	require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{fmt.Sprintf("%016d", lostSequence)}))
+	log.putValue("in the gap", "")
+	log.startChain()
+	standby.startProxiedCommand(t, interruptAt(ingest.ReadStored, interruption{}), "restore", log.location, "--follow").waitForInterruption(t)
+	standby.requirePromotionOfIngest(t, first.ID)
+	require.Empty(t, standby.readState(t, 0))
+}
+
+// A follower has read a segment, and is paused before it raises the limit.
+func TestSkippedSegmentIsNeverStored(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, record := standby.openStandby(t)
+	paused := standby.startProxiedCommand(t, &interruption{isPause: true, isSelected: func(request *ingest.Request) bool {
+		return request.Standby != nil && request.Standby.Limit.Sequence > record.Limit.Sequence
+	}}, "restore", log.location, "--follow")
+	log.putValue("deleted in the gap", "")
+	skippedChanges, lostSequence := log.next.Changes, log.publishSegment().Sequence
+	paused.waitForInterruption(t)
+	require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{fmt.Sprintf("%016d", lostSequence)}))
+	log.deleteKey("deleted in the gap")
+	end := log.startChain()
+	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
 	standby.waitForStandby(t, end)
-	_, loaded := standby.openStandby(t)
-	require.NotEqual(t, unfinished.ID, loaded.IngestID, "the follower has stored the segment under the former limit")
+	follower.Stop(t)
+	paused.resume()
+	waitForOutput(t, paused.Process, fmt.Sprint("following after revision ", end.Revision))
+	// The follower of v0.6.0 stores the segment although the catalog's reply is ahead of it.
+	require.NoError(t, first.StoreChanges(t.Context(), skippedChanges, paging.StoredValues))
+	standby.requirePromotionOfIngest(t, first.ID)
+	require.Empty(t, standby.readState(t, 0))
 }

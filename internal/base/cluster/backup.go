@@ -54,9 +54,12 @@ type Standby struct {
 	Stored      ArchivePosition `json:"stored"`
 	Limit       ArchivePosition `json:"limit"`
 	IsPromoting bool            `json:"is_promoting,omitempty"`
-	// IsSkipping means that a command stores only the differences between the states at Stored and Limit. No other
-	// change may be stored until Stored has reached Limit, and no state between them is complete.
+	// IsSkipping means that a command stores only the differences between the states at Stored and Limit. Only a skip to a
+	// later Limit may replace it, and no state between Stored and Limit is complete.
 	IsSkipping bool `json:"is_skipping,omitempty" since:"7"`
+	// SkipRevision is the revision of the Limit before that of the skip. The catalog sets it. Above Stored, the shards may have
+	// any part of the versions through it.
+	SkipRevision domain.Revision `json:"skip_revision,omitempty" since:"7"`
 	// RevertRevision, unless zero, is below the revisions of the versions that undo the changes above Stored.
 	RevertRevision domain.Revision `json:"revert_revision,omitempty" since:"7"`
 }

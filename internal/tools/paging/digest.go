@@ -16,8 +16,17 @@ type SetDigest struct{ count, hashSum atomic.Uint64 }
 // AddVersions adds the keys and revisions of page.
 func (d *SetDigest) AddVersions(page []domain.KeyValue) {
 	for _, object := range page {
-		d.addElement(object.Key, [3]uint64{uint64(object.CreateRevision), uint64(object.ModRevision), uint64(object.Version)})
+		d.addElement(object.Key, getVersionFields(object))
 	}
+}
+
+// ReplaceVersion replaces former, which AddVersions has added or will add.
+func (d *SetDigest) ReplaceVersion(former, current domain.KeyValue) {
+	d.hashSum.Add(hashElement(current.Key, getVersionFields(current)) - hashElement(former.Key, getVersionFields(former)))
+}
+
+func getVersionFields(object domain.KeyValue) [3]uint64 {
+	return [3]uint64{uint64(object.CreateRevision), uint64(object.ModRevision), uint64(object.Version)}
 }
 
 // AddPermanentValues adds the keys and values of the objects of page that have no TTL.
@@ -30,12 +39,16 @@ func (d *SetDigest) AddPermanentValues(page []domain.KeyValue) {
 }
 
 func (d *SetDigest) addElement(key string, fields [3]uint64) {
+	d.count.Add(1)
+	d.hashSum.Add(hashElement(key, fields))
+}
+
+func hashElement(key string, fields [3]uint64) uint64 {
 	type element struct {
 		key    string
 		fields [3]uint64
 	}
-	d.count.Add(1)
-	d.hashSum.Add(maphash.Comparable(digestSeed, element{key, fields}))
+	return maphash.Comparable(digestSeed, element{key, fields})
 }
 
 // CompareDigests returns an error unless the sets are equal.

@@ -4,30 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
-	"github.com/rovana-cloud/kshard/internal/tools/paging"
 	"github.com/rovana-cloud/kshard/internal/tools/restore"
 )
 
-// skipBatchBytes is the size of the differences that a skip stores at once.
-const skipBatchBytes = 16 << 20
+// maxAwaitedSegmentCount is how many segment numbers a follower waits for, about one in each second, if the location
+// has lost segments and the backup uses their numbers again.
+const maxAwaitedSegmentCount = 600
 
-var (
-	// errSkipFailed marks a failure after which loadCluster may be called again.
-	errSkipFailed = errors.New("store the differences to the later base")
-	// errRolledBack refuses a skip to a state that does not follow the standby's.
-	errRolledBack = errors.New("a recovery or a rollback of the source or the location has returned")
-)
+// errSkipFailed marks a failure after which loadCluster may be called again.
+var errSkipFailed = errors.New("store the differences to the later base")
 
 // canLoadLaterBase reports whether loadCluster can get past replayErr, the failure of a replay.
 // A key that does not match is no reason for a load, since the key file may get it.
@@ -61,8 +53,10 @@ func (r *replayer) hasLaterState(ctx context.Context) (bool, error) {
 // loader is the state of one command's loads.
 type loader struct {
 	Options
-	// failedSkipSequence is the Limit at which a skip of this command has failed, or zero.
+	// failedSkipSequence is the Limit at which a skip of this command has failed, or zero. The next one goes to the end of the log.
 	failedSkipSequence uint64
+	// abandonedSkipSequence is the Limit at which this command tries no further skip, or zero.
+	abandonedSkipSequence uint64
 }
 
 // loadCluster brings the cluster to a later state of the archive without its earlier segments. The archive must have archiveID unless
@@ -76,11 +70,7 @@ func (l *loader) loadCluster(ctx context.Context, c *clusterclient.Cluster, arch
 		}
 	}
 	if record := c.State.GetStandby(); record != nil && l.canSkip(c, record) {
-		r := newReplayer(l.Options, c, *record)
-		if err = r.skipSegments(ctx); err != nil && (r.record.IsSkipping || errors.Is(err, errRolledBack)) {
-			l.failedSkipSequence, err = r.record.Limit.Sequence, fmt.Errorf("%w: %w", errSkipFailed, err)
-		}
-		return record.IngestID, err
+		return record.IngestID, l.runSkip(ctx, newReplayer(l.Options, c, *record))
 	} else if err := restore.CheckEmpty(ctx, c); err != nil {
 		return 0, err
 	}
@@ -108,7 +98,24 @@ func (l *loader) canSkip(c *clusterclient.Cluster, record *cluster.Standby) bool
 	if record.IsPromoting || c.State.GetFormatVersion() < codec.Version7 {
 		return false
 	}
-	return record.Limit.Sequence != l.failedSkipSequence && (record.IsSkipping || record.Stored.Sequence == record.Limit.Sequence)
+	return record.Limit.Sequence != l.abandonedSkipSequence
+}
+
+// runSkip decides what follows a failure. A follower gives up its data only if the log has no state that a skip can reach.
+// A promotion cannot wait, so it also does after any failure to skip to the end of the log.
+func (l *loader) runSkip(ctx context.Context, r *replayer) error {
+	isPromotion := r.ingest.Cluster.IsPromotion
+	isResumption := r.record.IsSkipping && r.record.Limit.Sequence != l.failedSkipSequence
+	err := r.skipSegments(ctx, isResumption)
+	reused, isReused := errors.AsType[reusedSequenceError](err)
+	isImpossible := errors.Is(err, errRolledBack) || reused.missingCount > maxAwaitedSegmentCount
+	if err == nil || (!r.record.IsSkipping && !isImpossible && !isReused) {
+		return err
+	}
+	if l.failedSkipSequence = r.record.Limit.Sequence; !isResumption && (isImpossible || isPromotion) {
+		l.abandonedSkipSequence = r.record.Limit.Sequence
+	}
+	return fmt.Errorf("%w: %w", errSkipFailed, err)
 }
 
 func (o Options) assembleFile(ctx context.Context, target archive.Target, archiveID uint64) (*backup.File, archive.Point, error) {
@@ -118,87 +125,4 @@ func (o Options) assembleFile(ctx context.Context, target archive.Target, archiv
 		err = fmt.Errorf("the cluster is the standby of backup %x, but the location has backup %x; to replace it, run `kshard restore --abort` first", archiveID, end.ArchiveID)
 	}
 	return file, end.Point, err
-}
-
-// skipSegments stores the differences between the state at Stored and a later one, as one batch that a promotion can revert.
-// That state is the one at Limit if a skip has begun, and else the end of the archive.
-func (r *replayer) skipSegments(ctx context.Context) error {
-	var target archive.Target
-	if r.record.IsSkipping {
-		// The Limit of a recovered catalog is in no segment.
-		if _, err := r.Archive.ReadSegment(ctx, r.record.Limit.Sequence); err != nil {
-			return err
-		}
-		target.Revision = r.record.Limit.Revision
-	}
-	file, end, err := r.assembleFile(ctx, target, r.record.ArchiveID)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if end.Revision < r.record.Stored.Revision || (!r.record.IsSkipping && end.Sequence <= r.record.Stored.Sequence) {
-		return fmt.Errorf("%w the log to segment %d at revision %d", errRolledBack, end.Sequence, end.Revision)
-	} else if r.record.IsSkipping && end.Revision == r.record.Limit.Revision {
-		end.Sequence = r.record.Limit.Sequence // Segments without changes may have one revision.
-	}
-	if err := r.discardHistoryIfDue(ctx); err != nil {
-		return err
-	} else if err := r.advanceRecord(ctx, cluster.Standby{Limit: end.ArchivePosition, IsSkipping: true}); err != nil {
-		return fmt.Errorf("%w: %w", errSkipFailed, err)
-	} else if !r.record.IsSkipping || r.record.RevertRevision != 0 {
-		return fmt.Errorf("%w: the standby is at revision %d", errSkipFailed, r.record.Stored.Revision)
-	}
-	var expected paging.SetDigest
-	changeCount, err := r.storeDifferences(ctx, paging.ObservePages(file.ReadPages(paging.StoredValues), expected.AddVersions), end)
-	if err == nil {
-		err = r.ingest.VerifyVersions(ctx, end.Revision, &expected)
-	}
-	if err != nil {
-		return err
-	}
-	r.position.ArchivePosition = r.record.Limit
-	if err = r.advanceRecord(ctx, cluster.Standby{IsSkipping: true}); err == nil {
-		r.Reporter.ReportMessage("stored and verified %d differences to %v", changeCount, r.position)
-	}
-	return err
-}
-
-// storeDifferences takes the objects at end from source.
-func (r *replayer) storeDifferences(ctx context.Context, source paging.Pages, end archive.Point) (changeCount int, err error) {
-	storedRevision := r.record.Stored.Revision
-	advanced, err := r.ingest.Cluster.CallGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: end.Revision})
-	if err != nil {
-		return 0, err
-	}
-	var changes []domain.KeyValue
-	byteCount := 0
-	storeChanges := func() error {
-		if err := r.checkSizes(ctx, changes); err != nil {
-			return err
-		}
-		domain.ShiftDeadlines(changes, -time.Since(end.Time))
-		err := r.ingest.StoreChanges(ctx, changes, paging.StoredValues)
-		changes, byteCount = nil, 0
-		return err
-	}
-	stored := paging.PrefetchPages(ctx, func(ctx context.Context) paging.Pages {
-		return r.readState(ctx, advanced.Revision, keyspace.Span{}, storedRevision, false)
-	})
-	err = compareStates(stored, source, func(change domain.KeyValue, _ bool) error {
-		if !change.IsLive() && end.Revision > storedRevision {
-			// A shard discards all changes of one revision in one step, so the tombstones need different ones.
-			change.ModRevision = storedRevision + 1 + domain.Revision(changeCount)%(end.Revision-storedRevision)
-		} else if change.ModRevision <= storedRevision {
-			return fmt.Errorf("%w key %q to revision %d", errRolledBack, change.Key, change.ModRevision)
-		}
-		changes, byteCount, changeCount = append(changes, change), byteCount+archive.GetByteCount(&change), changeCount+1
-		if byteCount < skipBatchBytes {
-			return nil
-		}
-		return storeChanges()
-	})
-	if err != nil {
-		return 0, err
-	}
-	return changeCount, storeChanges()
 }

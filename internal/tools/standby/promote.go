@@ -40,8 +40,8 @@ func Promote(ctx context.Context, options Options) (archive.Point, error) {
 	defer c.Close()
 	l := &loader{Options: options}
 	c.IsPromotion = true
-	// A follower may begin a skip first, that skip may fail, and the follower may begin the following load first.
-	const maxLoadCount = 4
+	// A follower may begin a skip first, that skip and the one to the end of the log may fail, and the follower may begin the following load first.
+	const maxLoadCount = 5
 	for loadCount := 0; ; loadCount++ {
 		ingestID := c.State.IngestID
 		position, err := promoteCluster(ctx, options, c)

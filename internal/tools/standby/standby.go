@@ -6,13 +6,15 @@
 //	           leaves the load of a promotion alone.
 //	following  any command may continue from the record's Stored position. It raises Limit, stores, and raises Stored.
 //	skipping   the log does not continue Stored. A command stores the differences to the state at Limit, and raises Stored.
-//	           If it fails at that, it loads the cluster again.
+//	           A skip to a later Limit may replace a partly stored segment or skip, which it fences. A command loads the
+//	           cluster again only if no skip is possible.
 //	promoting  Limit is final. A command stores the remainder, and finishes the ingest.
 //	reverting  no command could store the remainder, so Stored is final too. A command undoes the changes above it, and
 //	           finishes the ingest.
 //
 // Every command stores the same versions of a key in the same order, and a shard skips one that is not newer. So a
 // repeated, concurrent or paused command changes nothing through Stored, and none stores a version above the final Limit.
+// A skip omits versions, so it ends with a fence against all of those.
 // History is discarded only through the catalog's Stored, so the state at that revision is always readable.
 // The promoted cluster therefore has exactly the state at Limit, or after a revert that at Stored.
 //
@@ -136,6 +138,9 @@ func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence && canBeInOneLog(destination, r.record.Limit) {
 		if err := r.advanceRecord(ctx, cluster.Standby{Limit: destination}); err != nil {
 			return err
+		} else if destination.Sequence <= r.record.Stored.Sequence { // Another command may have skipped the batch.
+			r.position = batch.Destination
+			return nil
 		}
 	}
 	if !canBeInOneLog(destination, r.record.Limit) {

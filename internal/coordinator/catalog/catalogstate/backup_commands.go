@@ -94,13 +94,18 @@ func (c AdvanceStandby) apply(t *transaction) error {
 	case conflictsWithSkip(*current, next):
 		return NewError(ErrConflict, "standby %x has segment %d and the limit %d, which another command has changed", next.IngestID, current.Stored.Sequence, current.Limit.Sequence)
 	}
+	if next.SkipRevision = current.SkipRevision; next.IsSkipping && next.Limit.Sequence > current.Limit.Sequence {
+		next.SkipRevision = current.Limit.Revision
+	}
 	if next.Limit.Sequence < current.Limit.Sequence || (current.IsPromoting && !failpoint.IsEnabled("standby-advances-during-promotion")) {
 		next.Limit = current.Limit
 	}
 	if next.Stored.Sequence < current.Stored.Sequence {
 		next.Stored = current.Stored
 	}
-	next.IsSkipping = (next.IsSkipping || current.IsSkipping) && next.Stored.Sequence < next.Limit.Sequence
+	if next.IsSkipping = (next.IsSkipping || current.IsSkipping) && next.Stored.Sequence < next.Limit.Sequence; !next.IsSkipping {
+		next.SkipRevision = 0
+	}
 	if next.IsPromoting = next.IsPromoting || current.IsPromoting; !next.IsPromoting || next.Stored.Revision >= next.Limit.Revision {
 		next.RevertRevision = 0
 	}
@@ -108,12 +113,14 @@ func (c AdvanceStandby) apply(t *transaction) error {
 	return nil
 }
 
-// conflictsWithSkip reports whether next would mix the changes of a skip with any others.
+// conflictsWithSkip reports whether next would mix the changes of a skip with any others above its SkipRevision.
 func conflictsWithSkip(current, next cluster.Standby) bool {
-	if !current.IsSkipping {
-		return next.IsSkipping && (current.IsPromoting || next.Stored.Sequence != current.Stored.Sequence || current.Stored.Sequence != current.Limit.Sequence)
-	} else if next.IsSkipping {
-		return next.Limit.Sequence != current.Limit.Sequence
+	switch {
+	case !next.IsSkipping:
+		return current.IsSkipping && next.Limit.Sequence > current.Stored.Sequence
+	case next.Limit.Sequence > current.Limit.Sequence:
+		return current.IsPromoting || next.Stored.Sequence != current.Stored.Sequence || next.Limit.Revision < current.Limit.Revision
 	}
-	return next.Limit.Sequence > current.Stored.Sequence
+	isFinished := next.Stored.Sequence == current.Limit.Sequence && current.Stored.Sequence == current.Limit.Sequence
+	return next.Limit.Sequence != current.Limit.Sequence || next.Limit.Revision != current.Limit.Revision || (!current.IsSkipping && !isFinished)
 }

@@ -1,6 +1,7 @@
 package catalogstate
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,14 +41,14 @@ func TestSkipOfAStandbyExcludesAllOtherChanges(t *testing.T) {
 	}
 	require.NoError(t, BeginIngest{ID: 5}.apply(state))
 	require.NoError(t, advanceStandby(1, 2, false))
-	require.ErrorIs(t, advanceStandby(1, 9, true), ErrConflict, "a segment is partly stored")
+	require.ErrorIs(t, advanceStandby(1, 2, true), ErrConflict, "that segment is partly stored")
 	require.NoError(t, advanceStandby(2, 2, false))
 	require.ErrorIs(t, advanceStandby(1, 9, true), ErrConflict, "the differences are to another state")
 	for range 2 {
 		require.NoError(t, advanceStandby(2, 9, true))
 	}
 	require.ErrorIs(t, advanceStandby(2, 3, false), ErrConflict)
-	require.ErrorIs(t, advanceStandby(2, 10, true), ErrConflict)
+	require.ErrorIs(t, advanceStandby(2, 8, true), ErrConflict)
 	require.NoError(t, advanceStandby(2, 2, false))
 	require.True(t, state.GetStandby().IsSkipping)
 	for range 2 {
@@ -55,4 +56,32 @@ func TestSkipOfAStandbyExcludesAllOtherChanges(t *testing.T) {
 	}
 	require.False(t, state.GetStandby().IsSkipping)
 	require.NoError(t, advanceStandby(9, 10, false))
+}
+
+func TestSkipReplacesAnUnfinishedBatch(t *testing.T) {
+	state := newBackupTransaction()
+	advanceStandby := func(stored, limit int, proposal cluster.Standby) error {
+		proposal.IngestID = 5
+		proposal.Stored = cluster.ArchivePosition{Sequence: uint64(stored), Revision: domain.Revision(10 * stored)}
+		proposal.Limit = cluster.ArchivePosition{Sequence: uint64(limit), Revision: cmp.Or(proposal.Limit.Revision, domain.Revision(10*limit))}
+		return AdvanceStandby{Standby: proposal}.apply(state)
+	}
+	skip := cluster.Standby{IsSkipping: true}
+	require.NoError(t, BeginIngest{ID: 5}.apply(state))
+	require.NoError(t, advanceStandby(1, 2, cluster.Standby{}))
+	require.ErrorIs(t, advanceStandby(1, 5, cluster.Standby{IsSkipping: true, Limit: cluster.ArchivePosition{Revision: 19}}), ErrConflict, "a revert would miss revision 20")
+	for range 2 {
+		require.NoError(t, advanceStandby(1, 5, skip))
+		require.NoError(t, advanceStandby(1, 1, cluster.Standby{}))
+		require.EqualValues(t, 20, state.GetStandby().SkipRevision)
+	}
+	require.ErrorIs(t, advanceStandby(2, 2, cluster.Standby{}), ErrConflict, "the replaced segment is fenced")
+	require.ErrorIs(t, advanceStandby(1, 5, cluster.Standby{IsSkipping: true, Limit: cluster.ArchivePosition{Revision: 51}}), ErrConflict, "another state with that number")
+	require.NoError(t, advanceStandby(1, 7, skip))
+	require.EqualValues(t, 50, state.GetStandby().SkipRevision)
+	require.ErrorIs(t, advanceStandby(5, 5, skip), ErrConflict, "the replaced skip is fenced")
+	require.NoError(t, advanceStandby(1, 1, cluster.Standby{IsPromoting: true}))
+	require.ErrorIs(t, advanceStandby(1, 9, skip), ErrConflict, "the limit is final")
+	require.NoError(t, advanceStandby(7, 7, skip))
+	require.Zero(t, state.GetStandby().SkipRevision)
 }
