@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
@@ -22,8 +24,10 @@ type replica struct {
 	layout  keyspace.Layout
 	applier applier
 	// state is the applier's state as of the last OnApplied.
-	state    state
-	isClosed bool
+	state state
+	// elapsedTime is the loop's time at which state.Elapsed has last advanced.
+	elapsedTime time.Duration
+	isClosed    bool
 	// leader is nil unless the group leads.
 	leader           *leader
 	keys             *keyReader
@@ -39,7 +43,7 @@ type replica struct {
 }
 
 func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
-	r := &replica{service: s, loop: s.loop, group: group, db: db, layout: keyspace.Layout{Prefix: s.options.KeyPrefix}}
+	r := &replica{service: s, loop: s.loop, group: group, db: db, layout: keyspace.Layout{Prefix: s.options.KeyPrefix}, elapsedTime: s.loop.GetTime()}
 	if err := r.applier.loadState(db, seed); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,9 @@ func (r *replica) Apply(batch *engine.Batch, entry raftstore.Entry) (any, error)
 
 func (r *replica) OnApplied(entry raftstore.Entry, outcome any) {
 	result := outcome.(*applyResult)
+	if result.state.Elapsed > r.state.Elapsed {
+		r.elapsedTime = r.loop.GetTime()
+	}
 	r.state = result.state
 	// Log order is revision order, so an applied revision is closed.
 	r.closed = max(r.closed, r.state.LastRevision)
@@ -86,6 +93,14 @@ func (r *replica) OnApplied(entry raftstore.Entry, outcome any) {
 	if r.leader != nil {
 		r.leader.finishEntry(entry, result)
 	}
+}
+
+// getElapsed dates the deadlines in a reply. Without a live key with a TTL, no entries advance state.Elapsed, but past versions may have deadlines.
+func (r *replica) getElapsed() time.Duration {
+	if r.store.HasDeadlines() {
+		return r.state.Elapsed
+	}
+	return r.state.Elapsed + r.loop.GetTime() - r.elapsedTime
 }
 
 func (r *replica) OnLeadership(isLeader bool) {

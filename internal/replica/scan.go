@@ -42,7 +42,7 @@ func (r *replica) runScan(request *wire.ScanRequest, done scanCallback) {
 		if refusal := r.checkScanAccess(request); refusal != nil {
 			return nil, refusal
 		}
-		elapsed := r.state.Elapsed
+		elapsed := r.getElapsed()
 		return func() (wire.ShardReply, error) {
 			reply, err := r.store.Scan(request)
 			if errors.Is(err, mvcc.ErrCompacted) {
@@ -79,7 +79,7 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 			if hidden, isKnown = r.state.deletions.listIntervals(request.Span, request.After, through); !isKnown {
 				return nil, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}}
 			}
-			elapsed = r.state.Elapsed
+			elapsed = r.getElapsed()
 		}
 		historyStart, hasHistory := r.store.GetHistoryStart()
 		if !hasHistory && r.leader != nil {

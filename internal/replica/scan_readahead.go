@@ -172,7 +172,7 @@ func (b *listBuffer) buildReply(request *wire.ScanRequest) *wire.ScanReply {
 		}
 		remainingBytes -= int64(mvcc.GetItemSize(&b.keyValues[end]))
 	}
-	reply := &wire.ScanReply{HasMore: request.Limit > 0 && end < b.count, Elapsed: b.replica.state.Elapsed}
+	reply := &wire.ScanReply{HasMore: request.Limit > 0 && end < b.count, Elapsed: b.replica.getElapsed()}
 	if end > start {
 		reply.KeyValues = b.keyValues[start:end:end]
 	}
