@@ -349,3 +349,12 @@ They open the same silent connections, and then as many that complete their hand
 A model that wrote neither found them as strict as before, and the deleted tests of the gateway's call queue justified.
 
 `TestLimitsHoldUnderTheSmallestMemoryLimit` accepts `Unavailable` with `REFUSED_STREAM` for an evicted read, which [N891](bugs/N891-evicted-response-fails-as-internal.md) put in the place of `unexpected EOF`. Its counts and its limit of memory are unchanged.
+
+## Skips that replace an unfinished batch
+
+[N672](bugs/N672-gap-deletes-standby.md) lets a skip replace a partly stored segment or an earlier skip.
+
+- `TestSkipOfAStandbyExcludesAllOtherChanges` required that the catalog refuses both. It now requires the refusal of a skip to the limit of that segment, and to a lower limit.
+  `TestSkipReplacesAnUnfinishedBatch` requires that the replaced batch can no longer be finished.
+- `TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain` required a new ingest, as evidence that the segment was not stored under the former limit.
+  It now reads the shards to show that, and then requires the exact state without a new ingest.

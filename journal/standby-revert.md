@@ -24,7 +24,11 @@ A new resourceVersion is harmless to Kubernetes, because a promotion expires eve
 ## Gaps and recoveries
 
 With a revert, a later base is one more batch: its differences to the stored state. No state inside that batch is complete, so the catalog refuses every other change meanwhile.
-Any command may finish it, with the same target. One that fails at that, for example because the target is pruned, loads everything instead.
+Any command may finish it, with the same target. One that fails at that, for example because the target is pruned, replaces it with a skip to the end of the log.
+
+A skip that replaces an unfinished batch cannot know which of its versions the shards have, or will get from a paused command. The catalog therefore records the former limit.
+The command stores the target's versions up to that revision, fences it, and compares the target with the state at that revision, which is then final.
+A difference that has no later revision of its own gets one from the hash of its key, so all commands store the same versions.
 
 A recovered catalog gets such a batch with a limit that no command can reach.
 

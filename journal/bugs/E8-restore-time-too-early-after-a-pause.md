@@ -8,4 +8,6 @@
 - **Cost:** the catalog thins old samples, so a time deep inside a long outage is refused, with the revision to pass instead.
 - **Rejected:** marks at the requested times, as before. They hide that the catalog has only sparse samples after a change of its leader.
 - **Remainder:** a model tester saw states 1.2 to 2.9 s early in 17 of 230 restores under faults. The enforced bound is 3 s, and the docs, which said 1 s, now say so.
-- **Tests:** `TestTimesDuringAPauseAreDated`, `TestTimeThatTheLogDoesNotDateIsRefused`.
+  A revision has no time of its own, so a period in which neither the backup nor the catalog's leader could read one cannot be dated afterwards. A later mark would include writes from after `--time`, such as the mistake to undo.
+  A refusal at 1 s would only name the same revision. Asking the catalog from 1.25 s on was not built: each such pass can hold the sampler for 10 s while the catalog has no leader.
+- **Tests:** `TestTimesDuringAPauseAreDated`, `TestTimeThatTheLogDoesNotDateIsRefused`. `TestKnownIssueTimeBetweenDistantMarksSelectsAnEarlyState` (archive) is expected to fail.

@@ -12,5 +12,5 @@
 - **Cause:** `checkHistory` confirms only the last saved change, which both histories have. Each restart adds a million revisions, so the log's `Through` is far above it.
   Nothing checks that the cluster has no change between the two.
 - **Fix:** if the log ends 1,024 revisions or more above its last change, or above the start of a chain without one, each segment checks that all shards have no change in between.
-- **Cost:** an idle cluster gets one more call for each shard and second. As in N641, a compaction of that interval hides the rollback.
+- **Cost:** an idle cluster gets one more call for each shard and second. A compacted change in that interval also ends the chain.
 - **Test:** `TestRollbackOfAnIdleClusterStartsANewChain`.

@@ -10,7 +10,7 @@
   The promotion exits with status 0, but 18,802 and 22,561 keys differed from the printed revision in two runs. With no segment deleted, none did.
 - **Promise:** `--promote` returns to the last complete state.
 - **Cause:** `storeBatch` raises `Limit` only for a higher sequence number. It therefore stores versions above `Limit.Revision`, which the revert neither fences nor compares.
-- **Fix:** a command stores a segment only if its number and its revision agree on its order with `Limit`. Otherwise it loads the whole backup.
-- **Cost:** during that load a promotion needs the location, as in the remainder of [N672](N672-gap-deletes-standby.md). The script kills the follower in that load, so its promotion is refused.
+- **Fix:** a command stores a segment only if its number and its revision agree on its order with `Limit`. Otherwise it skips to a later segment, as in [N672](N672-gap-deletes-standby.md).
+- **Cost:** a follower waits for a segment with a higher number. A promotion that finds none loads the whole backup.
 - **Rejected:** raising `Limit` at the same number. A command that has read the former segment could lower it again.
 - **Test:** `TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain` (test/backup).

@@ -3,6 +3,8 @@ package backup
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -254,4 +256,21 @@ func TestSkippedSegmentIsNeverStored(t *testing.T) {
 	require.NoError(t, first.StoreChanges(t.Context(), skippedChanges, paging.StoredValues))
 	standby.requirePromotionOfIngest(t, first.ID)
 	require.Empty(t, standby.readState(t, 0))
+}
+
+func TestFollowerKeepsItsDataAfterAFailedSkip(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, _ := standby.openStandby(t)
+	log.putValue("in the gap", "")
+	log.startChain()
+	standby.startProxiedCommand(t, interruptAt(ingest.Store, interruption{isAfterCall: true}), "restore", log.location, "--follow").waitForInterruption(t)
+	bases, err := log.archive.ListBases(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(filepath.Join(log.location, fmt.Sprint(bases[len(bases)-1])), 1))
+	waitForOutput(t, standby.startSubcommand(t, "restore", log.location, "--follow"), "retrying in")
+	log.putValue("later", "")
+	standby.waitForStandby(t, log.startChain())
+	standby.requirePromotionOfIngest(t, first.ID)
+	require.Equal(t, log.state, standby.readState(t, 0))
 }

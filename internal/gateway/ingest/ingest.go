@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -28,6 +29,11 @@ var (
 	// ErrReplaced refuses a call of an ingest that is no longer the current one.
 	ErrReplaced = errors.New("another restore, import or abort has replaced this one")
 )
+
+const noSpaceMessage = "is nearly full; add disk space and repeat the command, or add shards, run it with --abort, and then repeat it"
+
+// IsNoSpace reports whether err, which may have crossed gRPC, is a shard's refusal of versions for lack of disk space.
+func IsNoSpace(err error) bool { return err != nil && strings.Contains(err.Error(), noSpaceMessage) }
 
 // visitRoutes runs visit for all routes in parallel, and returns the first error in key order.
 func (s Server) visitRoutes(task *eventloop.Task, visit func(*eventloop.Task, keyspace.Span) error) error {
@@ -217,7 +223,7 @@ func (s Server) callShards(task *eventloop.Task, shards []domain.ShardID, newReq
 			isNotEmpty = true
 		case wire.StatusNoSpace:
 			// That may last only while the majority needs a full node, so the command retries.
-			err = newUnavailableError("shard %d is nearly full; add disk space and repeat the command, or add shards, run it with --abort, and then repeat it", shards[index])
+			err = newUnavailableError("shard %d %s", shards[index], noSpaceMessage)
 		default:
 			err = cmp.Or(err, newUnavailableError("shard %d answered %q", shards[index], status))
 		}

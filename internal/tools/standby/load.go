@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/clusterclient"
@@ -101,21 +102,26 @@ func (l *loader) canSkip(c *clusterclient.Cluster, record *cluster.Standby) bool
 	return record.Limit.Sequence != l.abandonedSkipSequence
 }
 
-// runSkip decides what follows a failure. A follower gives up its data only if the log has no state that a skip can reach.
-// A promotion cannot wait, so it also does after any failure to skip to the end of the log.
+// runSkip returns errSkipFailed if the next call of loadCluster takes another step.
 func (l *loader) runSkip(ctx context.Context, r *replayer) error {
-	isPromotion := r.ingest.Cluster.IsPromotion
 	isResumption := r.record.IsSkipping && r.record.Limit.Sequence != l.failedSkipSequence
 	err := r.skipSegments(ctx, isResumption)
-	reused, isReused := errors.AsType[reusedSequenceError](err)
-	isImpossible := errors.Is(err, errRolledBack) || reused.missingCount > maxAwaitedSegmentCount
-	if err == nil || (!r.record.IsSkipping && !isImpossible && !isReused) {
+	_, isReused := errors.AsType[reusedSequenceError](err)
+	if err == nil || (!r.record.IsSkipping && !isReused && !isSkipImpossible(err)) {
 		return err
 	}
-	if l.failedSkipSequence = r.record.Limit.Sequence; !isResumption && (isImpossible || isPromotion) {
+	// A promotion cannot wait for a later segment, or for the end of a failure.
+	if l.failedSkipSequence = r.record.Limit.Sequence; !isResumption && (isSkipImpossible(err) || r.ingest.Cluster.IsPromotion) {
 		l.abandonedSkipSequence = r.record.Limit.Sequence
 	}
 	return fmt.Errorf("%w: %w", errSkipFailed, err)
+}
+
+// isSkipImpossible reports whether a follower must give up its data after err, the failure of a skip to the end of the log.
+// A standby without space for both versions of the changed objects cannot revert either.
+func isSkipImpossible(err error) bool {
+	reused, _ := errors.AsType[reusedSequenceError](err)
+	return errors.Is(err, errRolledBack) || reused.missingCount > maxAwaitedSegmentCount || ingest.IsNoSpace(err)
 }
 
 func (o Options) assembleFile(ctx context.Context, target archive.Target, archiveID uint64) (*backup.File, archive.Point, error) {
