@@ -274,3 +274,28 @@ func TestFollowerKeepsItsDataAfterAFailedSkip(t *testing.T) {
 	standby.requirePromotionOfIngest(t, first.ID)
 	require.Equal(t, log.state, standby.readState(t, 0))
 }
+
+// One follower is paused while another stores two segments. The location loses those, and the backup saves a later write under their numbers.
+func TestLaggingFollowerOmitsNoSegmentThatWasWrittenAgain(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, record := standby.openStandby(t)
+	kept := log.last
+	paused := standby.startProxiedCommand(t, interruptAt(ingest.AdvanceStandby, interruption{isPause: true}), "restore", log.location, "--follow")
+	paused.waitForInterruption(t)
+	log.publishSegment()
+	record.Stored = log.publishSegment()
+	record.Limit = record.Stored
+	_, err := first.AdvanceStandby(t.Context(), record)
+	require.NoError(t, err)
+	require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{"0000000000000002", "0000000000000003"}))
+	log.last = kept
+	log.putValue("acknowledged", "")
+	log.publishSegment()
+	log.publishSegment()
+	end := log.publishSegment()
+	paused.resume()
+	standby.waitForStandby(t, end)
+	standby.requirePromotionOfIngest(t, first.ID)
+	require.Equal(t, log.state, standby.readState(t, 0))
+}

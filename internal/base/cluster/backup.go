@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,6 +81,12 @@ type ArchivePosition struct {
 	// Ceiling was above all revisions that the source had issued at Time.
 	Ceiling domain.Revision `json:"ceiling"`
 	Time    time.Time       `json:"time"`
+}
+
+// CanBeInOneLog reports whether the sequence numbers of p and other order them as their revisions do.
+// A backup uses the numbers of lost segments again.
+func (p ArchivePosition) CanBeInOneLog(other ArchivePosition) bool {
+	return p.Revision == other.Revision || cmp.Compare(p.Sequence, other.Sequence) == cmp.Compare(p.Revision, other.Revision)
 }
 
 // GetStandby returns the standby that the cluster is, or nil.

@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
@@ -127,17 +125,6 @@ func TestLateCallWithoutAScopeExpires(t *testing.T) {
 	require.Equal(t, 1, countShards())
 	require.False(t, addShard(), "the repetition")
 	require.Equal(t, 2, countShards())
-}
-
-func TestKnownIssueInterruptedCallAppliesWithinItsLifetime(t *testing.T) {
-	c := startCluster(t, 1, 3)
-	sendCall := c.startCommand(disableBalancer)
-	c.RunFor(25 * time.Second)
-	var violation error
-	if !sendCall() {
-		violation = errors.New("the call has applied 25 s after its client has ended")
-	}
-	knownissue.ExpectFailure(t, violation, "the call has applied")
 }
 
 func TestRefusedCallSupersedesNoCall(t *testing.T) {

@@ -29,12 +29,12 @@ func TestKnownIssueNewControllerSelectsSmallNodesInFormat6(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRecoveryAvoidsSmallNodes(t, startClusterInFormat6(t, 7), true), "lack the space")
 }
 
-// The client has been interrupted, and a paused gateway delivers its call after the lifetime of other commands.
-func TestKnownIssueLateCallAddsAShard(t *testing.T) {
+// The client has been interrupted, and a paused gateway delivers its call before that has expired.
+func TestKnownIssueInterruptedCallAppliesWithinItsLifetime(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	sendCall := c.startCommand(testCommand{admin.MethodAddShard, admin.AddShardRequest{}})
 	require.Len(t, c.GetStatus().Shards, 1)
-	c.RunFor(40 * time.Second)
+	c.RunFor(25 * time.Second)
 	sendCall()
 	var violation error
 	if shardCount := len(c.GetStatus().Shards); shardCount != 1 {

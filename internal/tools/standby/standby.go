@@ -22,7 +22,6 @@
 package standby
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,8 +46,8 @@ const (
 var (
 	// errPromoting stops a command at a change above the final position.
 	errPromoting = errors.New("a promotion has begun")
-	// errLimitNotInLog means that the location has lost the segment at Limit, and that the backup has used its number again.
-	errLimitNotInLog = fmt.Errorf("%w for this standby, which has a part of a segment that was written again", archive.ErrGap)
+	// errLimitNotInLog means that the location has lost the segment at Stored or Limit, and that the backup has used its number again.
+	errLimitNotInLog = fmt.Errorf("%w for this standby, which has changes of a segment that was written again", archive.ErrGap)
 	// errUnverified marks a change that only the operator can accept.
 	errUnverified = errors.New("a later change is refused")
 )
@@ -124,26 +123,23 @@ func (r *replayer) replaySegments(ctx context.Context, lastSequence uint64) (arc
 
 func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 	destination := batch.Destination.ArchivePosition
-	if destination.Sequence <= r.record.Stored.Sequence { // Another command is ahead.
-		r.position = batch.Destination
-		return nil
-	}
-	if r.record.IsSkipping {
+	if destination.Sequence <= r.record.Stored.Sequence {
+		return r.passStoredBatch(batch)
+	} else if r.record.IsSkipping {
 		return fmt.Errorf("%w for this standby, which is between two complete states", archive.ErrGap)
 	} else if err := r.checkSizes(ctx, batch.Changes); err != nil {
 		return err
 	} else if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
 	}
-	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence && canBeInOneLog(destination, r.record.Limit) {
+	if !r.record.IsPromoting && destination.Sequence > r.record.Limit.Sequence && destination.CanBeInOneLog(r.record.Limit) {
 		if err := r.advanceRecord(ctx, cluster.Standby{Limit: destination}); err != nil {
 			return err
-		} else if destination.Sequence <= r.record.Stored.Sequence { // Another command may have skipped the batch.
-			r.position = batch.Destination
-			return nil
+		} else if destination.Sequence <= r.record.Stored.Sequence {
+			return r.passStoredBatch(batch)
 		}
 	}
-	if !canBeInOneLog(destination, r.record.Limit) {
+	if !destination.CanBeInOneLog(r.record.Limit) {
 		return errLimitNotInLog
 	} else if destination.Sequence > r.record.GetFinalPosition().Sequence {
 		if len(batch.Changes) > 0 {
@@ -161,9 +157,13 @@ func (r *replayer) storeBatch(ctx context.Context, batch archive.Batch) error {
 	return r.advanceRecord(ctx, cluster.Standby{})
 }
 
-// canBeInOneLog reports whether the sequence numbers of a and b order them as their revisions do.
-func canBeInOneLog(a, b cluster.ArchivePosition) bool {
-	return a.Revision == b.Revision || cmp.Compare(a.Sequence, b.Sequence) == cmp.Compare(a.Revision, b.Revision)
+// passStoredBatch takes a batch whose number another command has stored or skipped.
+func (r *replayer) passStoredBatch(batch archive.Batch) error {
+	if !batch.Destination.CanBeInOneLog(r.record.Stored) {
+		return errLimitNotInLog
+	}
+	r.position = batch.Destination
+	return nil
 }
 
 func (r *replayer) checkSizes(ctx context.Context, changes []domain.KeyValue) error {

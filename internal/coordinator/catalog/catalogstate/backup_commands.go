@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/failpoint"
 )
@@ -91,7 +92,7 @@ func (c AdvanceStandby) apply(t *transaction) error {
 		return nil
 	case current.RevertRevision != 0:
 		return nil
-	case conflictsWithSkip(*current, next):
+	case conflictsWithSkip(*current, next) || (t.GetFormatVersion() >= codec.Version7 && !next.Limit.CanBeInOneLog(current.Limit)):
 		return NewError(ErrConflict, "standby %x has segment %d and the limit %d, which another command has changed", next.IngestID, current.Stored.Sequence, current.Limit.Sequence)
 	}
 	if next.SkipRevision = current.SkipRevision; next.IsSkipping && next.Limit.Sequence > current.Limit.Sequence {

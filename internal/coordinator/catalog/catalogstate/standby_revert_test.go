@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -84,4 +85,18 @@ func TestSkipReplacesAnUnfinishedBatch(t *testing.T) {
 	require.ErrorIs(t, advanceStandby(1, 9, skip), ErrConflict, "the limit is final")
 	require.NoError(t, advanceStandby(7, 7, skip))
 	require.Zero(t, state.GetStandby().SkipRevision)
+}
+
+func TestStandbyAcceptsNoPositionOfAnotherLog(t *testing.T) {
+	state := newBackupTransaction()
+	state.FormatVersion = codec.Version7
+	raiseLimit := func(sequence uint64, revision domain.Revision) error {
+		return AdvanceStandby{Standby: cluster.Standby{IngestID: 5, Limit: cluster.ArchivePosition{Sequence: sequence, Revision: revision}}}.apply(state)
+	}
+	require.NoError(t, BeginIngest{ID: 5}.apply(state))
+	require.NoError(t, raiseLimit(2, 20))
+	require.ErrorIs(t, raiseLimit(2, 19), ErrConflict)
+	require.ErrorIs(t, raiseLimit(2, 21), ErrConflict)
+	require.ErrorIs(t, raiseLimit(3, 19), ErrConflict)
+	require.NoError(t, raiseLimit(3, 20))
 }
