@@ -215,6 +215,7 @@ func TestBurstOfResumedWatchesGetsALimitedNumberOfIndexedReplays(t *testing.T) {
 	for node := range 10 * maxIndexedReplayRate {
 		c.create(Request{Span: typeSpan, Hint: newNodeHint(node), StartRevision: 2})
 	}
+	c.waitForCreates()
 	require.Len(t, m.hub.topicsBySpan[typeSpan], 1)
 	require.InDelta(t, maxIndexedReplayRate, len(m.hub.topics), 2)
 	m.RunFor(10 * time.Second)
@@ -234,9 +235,11 @@ func TestHintIsIgnoredBeforeFormatVersion6(t *testing.T) {
 	m := newModel(t, 1, Options{})
 	m.InitialVersion = codec.Version5
 	node := m.StartNode(gatewayNodeID + 1)
+	var stream *Stream
 	node.Run(func() {
-		stream := NewHub(node.Loop, m.view, m, m, Options{}).OpenStream(func([]etcdwire.WatchResponse, int64) {})
+		stream = NewHub(node.Loop, m.view, m, m, Options{}).OpenStream(func([]etcdwire.WatchResponse, int64) {})
 		stream.Create(Request{Span: typeSpan, StartRevision: 1, Hint: newNodeHint(0)})
-		require.Nil(t, stream.watchers[0].filter)
 	})
+	require.True(t, m.RunUntil(settleTime, func() bool { return len(stream.watchers) > 0 }))
+	require.Nil(t, stream.watchers[0].filter)
 }

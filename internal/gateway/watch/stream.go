@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"container/list"
 	"fmt"
 	"time"
@@ -67,7 +66,7 @@ type Stream struct {
 	watchersByID map[int64]*watcher
 	nextWatchID  int64
 	// commands holds the client's requests from the oldest unfinished one. Clients match create
-	// responses by order, so a create that awaits the sequencer delays the requests after it.
+	// responses by order, so a create, which awaits the sequencer, delays the requests after it.
 	commands    []command
 	createFetch sequencer.RevisionFetch
 	// freshRevision is from a sequencer read that started after the first freshCount of createCount creates had arrived.
@@ -93,7 +92,7 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 }
 
 // Create starts a watch. Its first response has IsCreated, and also IsCanceled and a CancelReason
-// if the request is refused. That response depends on no shard. Expiry is a later response.
+// if the request is refused. It has the result of a fresh sequencer read, and depends on no shard. Expiry is a later response.
 func (s *Stream) Create(request Request) {
 	// No revision reaches the bound, and later sums cannot overflow.
 	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
@@ -101,23 +100,21 @@ func (s *Stream) Create(request Request) {
 		request.Hint = nil
 	}
 	s.createCount++
-	number := s.createCount
+	number, knownRevision := s.createCount, s.hub.revisions.GetKnownRevision()
 	start := func(headerRevision domain.Revision) {
-		s.startWatcher(request, headerRevision)
+		s.startWatcher(request, knownRevision, headerRevision)
 		s.finishRequest(true)
 	}
 	s.runInOrder(command{run: func() {
-		switch createCount := s.createCount; {
-		case request.StartRevision != 0:
-			start(s.hub.revisions.GetKnownRevision())
-		case number <= s.freshCount:
+		if number <= s.freshCount {
 			start(s.freshRevision)
-		default:
-			s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
-				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, sequencer.RevisionFetch{}
-				start(revision)
-			})
+			return
 		}
+		createCount := s.createCount
+		s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
+			s.freshRevision, s.freshCount, s.createFetch = revision, createCount, sequencer.RevisionFetch{}
+			start(revision)
+		})
 	}})
 }
 
@@ -212,7 +209,8 @@ func (s *Stream) findRefusalReason(request Request) string {
 	return ""
 }
 
-func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
+// startWatcher treats only the changes through creationRevision as history: a start just after a list needs no replay.
+func (s *Stream) startWatcher(request Request, creationRevision, headerRevision domain.Revision) {
 	response := etcdwire.WatchResponse{Header: etcdwire.Header{Revision: headerRevision}, IsCreated: true}
 	if reason := s.findRefusalReason(request); reason != "" {
 		response.WatchID, response.IsCanceled, response.CancelReason = NoWatchID, true, reason
@@ -229,13 +227,15 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response.WatchID = request.ID
 	s.send(response, controlResponseBytes)
 
-	h, isResumed := s.hub, request.StartRevision != 0
-	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
+	h := s.hub
+	if request.StartRevision == 0 {
+		request.StartRevision, creationRevision = headerRevision+1, headerRevision
+	}
 	var t *topic
 	var isPass bool
 	switch position := request.StartRevision - 1; {
-	case position >= headerRevision:
-		t = h.admission.openStartTopic(request.Span, position, headerRevision)
+	case position >= creationRevision:
+		t = h.admission.openStartTopic(request.Span, position, creationRevision)
 	case request.Hint != nil:
 		t, isPass = h.openHintedReplay(request.Span, position, request.Hint)
 	default:
@@ -245,7 +245,7 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	w := &watcher{
 		Request: request, stream: s, streamIndex: len(s.watchers), filter: newHintFilter(request.Hint), hasJoinedPass: isPass,
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
-		compactRevision: h.state.CompactRevision, creationRevision: headerRevision, pace: t.newPace(request.StartRevision),
+		compactRevision: h.state.CompactRevision, creationRevision: creationRevision, pace: t.newPace(request.StartRevision),
 	}
 	w.joinTopic(t)
 	s.watchers = append(s.watchers, w)
@@ -257,10 +257,10 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	w.owner = s.findOwner(request)
 	s.hub.watchMemory.addUsage(w.owner, request.getCost())
 	w.startPeriodicProgress()
-	if isResumed {
-		w.fetchCompaction()
-	}
 	if w.checkHistoryFloor(); !isEnded(w) {
+		w.confirmStart(headerRevision)
+	}
+	if !isEnded(w) {
 		w.resume()
 	}
 }
