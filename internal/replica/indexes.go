@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -99,15 +100,24 @@ func (l *leader) createIndexStep(task *eventloop.Task) command {
 	return nil
 }
 
-// readBackfillStep returns nil if the read fails, or if a value awaits its repair.
+// readBackfillStep returns nil if the read fails, or if a value awaits a repair that is possible.
 func (l *leader) readBackfillStep(task *eventloop.Task, index *objectindex.Index) *objectindex.BackfillStep {
 	request := &wire.ScanRequest{Span: index.GetBackfillSpan(), Revision: cluster.MaxRevision, Limit: indexStepKeyCount, MaxBytes: l.clampPageBytes(0)}
 	var step *objectindex.BackfillStep
+	canSkipValues, hasAlteredValue := l.loop.IsVersionActive(codec.Version7), false
+	verifyOrSkipValue := func(version *domain.KeyValue) bool {
+		if l.applier.verifier.verifyVersion(version) {
+			return true
+		}
+		version.Value, hasAlteredValue = nil, true
+		return canSkipValues && l.applier.verifier.repairer.IsRecordLost(mvcc.EncodeRecordKey(version))
+	}
 	isValid := eventloop.Await(task, func(resolve func(bool)) {
 		l.readInBackground(func() error {
 			page, err := l.store.Scan(request)
-			if err == nil && l.applier.verifier.verifyReply(page) {
+			if err == nil && wire.VerifyVersions(page, verifyOrSkipValue) {
 				step = index.NewBackfillStep(page)
+				step.HasAlteredValue = hasAlteredValue
 			}
 			return err
 		}, resolve)

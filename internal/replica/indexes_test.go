@@ -1,16 +1,20 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/selector"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
@@ -73,4 +77,52 @@ func TestOlderCatalogRemovesNoIndexUnlessItIsRecovered(t *testing.T) {
 	c.restartNodes()
 	c.publishIndexes(2, 50)
 	require.Zero(t, c.findIndexUsage())
+}
+
+// putAlteredPod returns a pod with the label of testIndex, whose value is altered on nodes.
+func (c *testCluster) putAlteredPod(nodes ...*testNode) domain.KeyValue {
+	request := c.newPutRequest()
+	request.Key = testIndex.Prefix + "a/altered"
+	request.Value = payload.EncodeWithChecksum(request.Key, []byte(`{"apiVersion":"v1","kind":"Pod","metadata":{"name":"altered","labels":{"app":"web"}}}`))
+	require.Equal(c.t, wire.StatusOK, c.callNode(c.leader, request).GetHeader().Status)
+	c.RunFor(time.Second)
+	version, err := c.leader.service.findReplica(testShard).store.Get(request.Key, cluster.MaxRevision)
+	require.NoError(c.t, err)
+	for _, node := range nodes {
+		c.alterRecord(node, version)
+	}
+	return version
+}
+
+func (c *testCluster) scanPods(label string) wire.ShardReply {
+	return c.callNode(c.leader, &wire.ScanRequest{
+		Target: testTarget, Span: keyspace.NewPrefixSpan(testIndex.Prefix), Revision: c.leader.service.findReplica(testShard).state.LastRevision, Limit: 10,
+		Hint: &selector.Hint{Requirements: []selector.Requirement{{Attribute: testIndex.GetAttribute(), Values: []string{label}}}},
+	})
+}
+
+func TestBackfillPassesAValueThatIsAlteredOnAllReplicas(t *testing.T) {
+	c := startCluster(t)
+	version := c.putAlteredPod(c.listNodes()...)
+	c.publishIndexes(1, 2, testIndex)
+	c.RunFor(testTimeout)
+	require.True(t, c.findIndexUsage().IsComplete)
+	require.Equal(t, wire.StatusBusy, c.scanPods("web").GetHeader().Status, "a list must not omit the unreadable pod")
+
+	// The second alteration restores the value.
+	for _, node := range c.listNodes() {
+		c.alterRecord(node, version)
+	}
+	require.Len(t, c.scanPods("web").(*wire.ScanReply).KeyValues, 1)
+}
+
+func TestKnownIssueAlteredValueStopsABackfillInFormat6(t *testing.T) {
+	c := startClusterInVersion(t, codec.Version6)
+	c.putAlteredPod(c.listNodes()...)
+	c.publishIndexes(1, 2, testIndex)
+	var violation error
+	if c.RunFor(testTimeout); !c.findIndexUsage().IsComplete {
+		violation = errors.New("the backfill has stopped")
+	}
+	knownissue.ExpectFailure(t, violation, "has stopped")
 }

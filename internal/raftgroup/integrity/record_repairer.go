@@ -31,7 +31,7 @@ const (
 // That checksum identifies the right record, so one peer suffices. The replica keeps running meanwhile:
 // if all replicas hold the same altered record, only that record is lost, and not the group.
 //
-// ReportRecord and HasRecords are safe on any goroutine. Everything else belongs to the event loop.
+// ReportRecord, IsRecordLost and HasRecords are safe on any goroutine. Everything else belongs to the event loop.
 type RecordRepairer struct {
 	loop         *eventloop.Loop
 	store        *raftstore.Store
@@ -79,6 +79,13 @@ func (r *RecordRepairer) InspectRecord(key, value []byte) (isAltered, isRepairab
 
 // ReportRecord schedules the verification and repair of the record with key.
 func (r *RecordRepairer) ReportRecord(key []byte) { r.addKey(key) }
+
+// IsRecordLost reports whether the last repair of the record with key has found it intact on no member.
+func (r *RecordRepairer) IsRecordLost(key []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.statesByKey[string(key)] == repairImpossible
+}
 
 // RequestScan schedules the verification of all records. The reports are only in memory, so a machine that
 // depends on HasRecords for the entries from before it was opened calls it then.

@@ -327,3 +327,26 @@ func TestIndexedReadsEqualFilteredHistory(t *testing.T) {
 	require.Greater(t, indexedListCount, 500)
 	require.Greater(t, indexedReplayCount, 200)
 }
+
+func TestWritesCloseTheUnknownTermsOfRepairedValues(t *testing.T) {
+	m := &indexModel{t: t, random: rand.New(rand.NewPCG(1, 0)), history: map[string][]domain.KeyValue{}}
+	m.replicas = [2]*testStore{newTestStore(t, 8, versioncache.NewCache(1<<20, 0)), newTestStore(t, 8, nil)}
+	defer m.replicas[0].closeDatabase()
+	defer m.replicas[1].closeDatabase()
+	for range 20 {
+		m.writeVersions()
+	}
+	m.setIndexes(testIndexes)
+	for _, index := range m.replicas[0].GetIndexState().Indexes {
+		page, err := m.replicas[0].Scan(&wire.ScanRequest{Span: index.GetBackfillSpan(), Revision: cluster.MaxRevision, Limit: 1000, KeysOnly: true})
+		require.NoError(t, err)
+		step := index.NewBackfillStep(page)
+		step.HasAlteredValue = true
+		m.runWriters(func(w *Writer) error { return w.BackfillIndex(step) })
+	}
+	for range 20 {
+		m.writeVersions()
+		m.checkList()
+	}
+	m.checkFinalRecords()
+}

@@ -31,6 +31,8 @@ type BackfillStep struct {
 	// NextCursor is empty in the last step.
 	Cursor, NextCursor string
 	Items              []BackfillItem
+	// HasAlteredValue is true if an item has the unknown term because no replica has its value intact.
+	HasAlteredValue bool
 }
 
 // Code implements codec.Coder.
@@ -40,10 +42,13 @@ func (m *BackfillStep) Code(c *codec.Codec) {
 	c.CodeString(&m.Cursor)
 	c.CodeString(&m.NextCursor)
 	codec.CodeList(c, &m.Items, (*BackfillItem).Code)
+	if c.RequireVersion(codec.Version7, m.HasAlteredValue) {
+		c.CodeBool(&m.HasAlteredValue)
+	}
 }
 
 // NewBackfillStep returns the step for the first page of the latest versions in x.GetBackfillSpan. The caller has
-// read page after x was published, and has verified its values.
+// read page after x was published, and has verified its values. A version without a Value gets the unknown term.
 func (x *Index) NewBackfillStep(page *wire.ScanReply) *BackfillStep {
 	step := &BackfillStep{ID: x.ID, Cursor: x.BackfillCursor, Items: make([]BackfillItem, len(page.KeyValues))}
 	if page.HasMore {
@@ -76,6 +81,7 @@ func (w *Writer) ApplyBackfillStep(step *BackfillStep, getLatest func(key string
 	}
 	// The versions that were replaced before their key was covered have no entries.
 	index := w.updateIndex(position)
+	index.hasAlteredValue = index.hasAlteredValue || step.HasAlteredValue
 	if index.BackfillCursor = step.NextCursor; !failpoint.IsEnabled("index-serves-history-before-backfill") {
 		index.CompleteRevision = lastRevision
 	}

@@ -43,7 +43,7 @@ type Index struct {
 
 	// apiVersions only grows.
 	apiVersions []string
-	// hasAlteredValue is set once RecordChange has given unknownTerm to a value that failed its checksum. The repair
+	// hasAlteredValue is set once a write or the backfill has given unknownTerm to a value that failed its checksum. The repair
 	// of that value leaves its term, so only the term records are valid from then on.
 	hasAlteredValue bool
 	// purgeSpan contains the keys that ClearSpan has left with open entries. Those are deleted in purgePassCount passes
