@@ -28,7 +28,7 @@ const (
 
 type converterKey struct{}
 
-// listConverter prepares the responses of the store for upstream's list with a hint, or of a custom resource. Upstream requests
+// listConverter prepares the responses of the store for upstream's list with a selector, or of a custom resource. Upstream requests
 // pages until it has filled its limit, so the converter ends a list that is slow. A webhook can change labels and fields,
 // so no hint excludes an object that is stored in another version, and upstream would convert those in series.
 type listConverter struct {

@@ -114,7 +114,7 @@ func (f *Factory) createStore(sharedConfig *storagebackend.ConfigForResource, re
 	return decorated, func() { cancel(); destroyUpstream() }, nil
 }
 
-// splitStore serves lists with a hint, and those of custom resources, from a second etcd3 store, because upstream's own client takes no interceptor.
+// splitStore serves the lists that have a hint or a listConverter from a second etcd3 store, because upstream's own client takes no interceptor.
 type splitStore struct {
 	storage.Interface
 	hinted storage.Interface

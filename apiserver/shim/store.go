@@ -181,7 +181,8 @@ func (s *Store) Get(ctx context.Context, key string, options storage.GetOptions,
 }
 
 func (s *Store) readList(ctx context.Context, key string, options storage.ListOptions, list runtime.Object) error {
-	if !options.Recursive || s.Config.ObjectType.GetCustomAPIVersion() == "" && !storeclient.NeedsInterceptors(ctx) {
+	mayEndEarly := options.Predicate.Limit > 0 && !options.Predicate.Empty()
+	if !options.Recursive || !mayEndEarly && s.Config.ObjectType.GetCustomAPIVersion() == "" && !storeclient.NeedsInterceptors(ctx) {
 		return s.Interface.GetList(ctx, key, options, list)
 	}
 	ctx, cancel := context.WithCancel(ctx)
