@@ -98,3 +98,25 @@ func TestKnownIssueWatchFromTheCompactionRevisionExpiresAfterDefragment(t *testi
 	}
 	knownissue.ExpectFailure(t, violation, "has expired")
 }
+
+// The stalled move stands for a series of overlapping ones.
+func TestKnownIssueMoveDelaysAnErasure(t *testing.T) {
+	c, isErased := startCluster(t, 1, 3, gateway.Options{}), false
+	require.NoError(t, c.compact(c.writeAllShards()))
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isMoveStep := message.(*wire.MoveRequest)
+		return !isMoveStep
+	}
+	c.startMove(getNamespaceSpan(2), c.findOwner(getNamespaceSpan(2))%shardCount+1)
+	c.waitUntil("the move has started", func() bool { return len(c.components.View.GetState().Moves) > 0 })
+	c.gatewayNode.Run(func() {
+		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) { isErased = c.components.Erasure.EraseCompactedValues(task) == nil })
+	})
+	var violation error
+	if !c.RunUntil(20*time.Second, func() bool { return isErased }) {
+		violation = errors.New("the erasure has not ended during the move")
+	}
+	c.Filter = nil
+	c.waitUntil("the erasure has ended", func() bool { return isErased })
+	knownissue.ExpectFailure(t, violation, "during the move")
+}

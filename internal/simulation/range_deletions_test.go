@@ -536,3 +536,34 @@ func TestContinuousRangeDeletionsStarveNoListOrMove(t *testing.T) {
 		d.waitUntil(d.task, "the deletions to end", func() bool { return isSettled(d.simulation) })
 	})
 }
+
+// writeInsideDeletion returns a revision at which only the early shard has deleted its keys.
+func (d *deletionTest) writeInsideDeletion() domain.Revision {
+	defer d.startDeletion(wire.DeletionCommit)()
+	d.requireCount(earlySpan, 0, 0, nil)
+	d.requireAnswer(keys[0], wire.MutationPut, 5*time.Second, nil)
+	return d.floor
+}
+
+func TestKnownIssueRevisionInsideARangeDeletionHasPartOfItsKeys(t *testing.T) {
+	expectLossyFailure(t, 1, "3 of 7 keys", func(w *lossyWorkload, task *eventloop.Task) error {
+		d := startDeletionTest(w, task)
+		count, err := d.countKeys(deletedSpan, d.writeInsideDeletion())
+		if err == nil && count != 0 && count != 7 {
+			return fmt.Errorf("the range has %d of 7 keys", count)
+		}
+		return err
+	})
+}
+
+// A gateway of v0.5.0 lacks wire.ScanRequest.IsPinned, which NeedsWholeDeletions omits too.
+func TestKnownIssueUnpinnedReadInsideARangeDeletionIsRefused(t *testing.T) {
+	expectLossyFailure(t, 1, gateway.ErrHiddenRevision.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
+		d := startDeletionTest(w, task)
+		request, p := gateway.ListRequest{Span: deletedSpan, Revision: d.writeInsideDeletion(), NeedsWholeDeletions: true}, d.getGateway(1).process
+		return d.runProcessTask(task, p, func(task *eventloop.Task) error {
+			_, err := p.Gateway.CountKeys(task, request)
+			return err
+		})
+	})
+}

@@ -2,6 +2,7 @@ package sharedwatch
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"k8s.io/apiserver/pkg/util/flowcontrol"
 
 	"github.com/rovana-cloud/kshard/apiserver/internal/memorybudget"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // fakeClient is an HTTP handler whose client needs writeTime for each event.
@@ -348,5 +350,25 @@ func TestSlowReadersOfSmallObjectsReadAtOnce(t *testing.T) {
 		clients := startClients(t, hub, newSnapshotRequest(t, ""), 15, writeTime)
 		time.Sleep(2 * objectCount * writeTime)
 		require.Equal(t, len(clients), countClients(clients, func(c *fakeClient) bool { return c.eventCount.Load() == objectCount && c.isSynced.Load() }))
+	})
+}
+
+func TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther(t *testing.T) {
+	const objectCount, writeTime = 50, 200 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range objectCount {
+			source.writePod(t, strconv.Itoa(index), "a", 100<<10)
+		}
+		clients := startClients(t, hub, newSnapshotRequest(t, ""), 15, writeTime)
+		isSynced := func(c *fakeClient) bool { return c.isSynced.Load() }
+		time.Sleep(2 * objectCount * writeTime)
+		var violation error
+		if count := countClients(clients, isSynced); count < len(clients) {
+			violation = fmt.Errorf("only %d of %d clients have finished in twice the time that each needs", count, len(clients))
+		}
+		time.Sleep(time.Hour)
+		require.Equal(t, len(clients), countClients(clients, isSynced))
+		knownissue.ExpectFailure(t, violation, "twice the time")
 	})
 }

@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 func TestClientsAreExpectedForTheirBackoffAfterAnOutage(t *testing.T) {
@@ -25,4 +28,17 @@ func TestClientsAreExpectedForTheirBackoffAfterAnOutage(t *testing.T) {
 	require.Equal(t, ClientReturn{0, 9}, sendReports(1, Report{ClientConnectionCount: 9}))
 	sendReports(1000, Report{IsWithdrawn: true})
 	require.Equal(t, ClientReturn{maxBackoff, 9}, sendReports(1, Report{}))
+}
+
+func TestKnownIssueNewLeaderForgetsTheReturnOfAGateway(t *testing.T) {
+	const returnTime, termStartTime = 130 * time.Second, 135 * time.Second
+	former, current := newClientTracker(0), newClientTracker(termStartTime)
+	former.recordReport(&Report{}, returnTime)
+	current.recordReport(&Report{}, termStartTime)
+	require.Positive(t, former.getReturn(termStartTime).RemainingTime)
+	var violation error
+	if current.getReturn(termStartTime).RemainingTime == 0 {
+		violation = errors.New("the new leader expects no clients")
+	}
+	knownissue.ExpectFailure(t, violation, "expects no clients")
 }

@@ -1,6 +1,7 @@
 package rangedelete
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 func newTestPacer() *pacer {
@@ -52,4 +55,15 @@ func TestDeletionBlocksOthersOnlyWhileItsKeyCountFalls(t *testing.T) {
 	require.False(t, p.canStart(state, false, 4*stallTimeout))
 	p.deletions[1].recordCount(math.MaxInt64, 4*stallTimeout)
 	require.True(t, p.canStart(state, false, 4*stallTimeout))
+}
+
+func TestKnownIssueSlowDeletionOfFewKeysProlongsAnother(t *testing.T) {
+	const duration = 3 * shardclient.RequestTimeout / 4
+	p := newTestPacer()
+	state := p.observeDeletions(0, 1)
+	var violation error
+	if startTime := duration - time.Second; p.canStart(state, true, startTime) {
+		violation = fmt.Errorf("two deletions of %v hide all revisions for %v, longer than a list waits", duration, startTime+duration)
+	}
+	knownissue.ExpectFailure(t, violation, "longer than a list waits")
 }

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 const (
@@ -167,4 +169,18 @@ func TestSeveralReplaysKeepUpWithAShardThatAppliesLate(t *testing.T) {
 			require.Less(t, len(m.events)-w.eventCount, 4*eventsInOneSecond)
 		}
 	}
+}
+
+// clientv3 reads each response at once, however slowly its caller decodes the events.
+func TestKnownIssueReplayOutrunsASlowDecoder(t *testing.T) {
+	const decodedBytesPerSecond, seconds = 256 << 10, 5
+	c, _ := newBusyModel(t, slowPace)
+	c.RunFor(time.Minute)
+	w := c.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	c.RunFor(seconds * time.Second)
+	var violation error
+	if queuedBytes := int64(w.eventCount*busyValueSize - seconds*decodedBytesPerSecond); queuedBytes > 2*slowPace.CatchUpBurstBytes {
+		violation = fmt.Errorf("the client has queued %d bytes, over twice the burst", queuedBytes)
+	}
+	knownissue.ExpectFailure(t, violation, "over twice the burst")
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,16 @@ func TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark(t *testing.T) {
 		violation = errors.New("the watch of an empty namespace expired")
 	}
 	knownissue.ExpectFailure(t, violation, "empty namespace expired")
+}
+
+func TestKnownIssueNamespaceOfADiscardedKeyStaysStored(t *testing.T) {
+	s := openTestStore(t, 0)
+	s.writeValue("/r/pods/confidential/key", 20, []byte("value"))
+	s.writeValue("/r/pods/confidential/key", 30, nil)
+	s.discardAll(100, 100, time.Second)
+	var violation error
+	if strings.Contains(fmt.Sprintf("%s", s.dumpRecords(newTableRange(tableWatermarks))), "confidential") {
+		violation = errors.New("a watermark still has the name of the namespace")
+	}
+	knownissue.ExpectFailure(t, violation, "name of the namespace")
 }
