@@ -2,6 +2,7 @@ package sharedwatch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,7 +130,9 @@ func (w *watcher) sendGroups(changes []*change) error {
 			if err := w.reserveMemory(byteCount); err != nil {
 				return err
 			}
-			decodeConcurrently(w.ctx, len(group), func(index int) { _, _, _ = group[index].selectEvent(w.selector) })
+			if err := w.decodeGroup(slices.Clone(group)); err != nil {
+				return err
+			}
 		}
 		if err := w.sendGroup(group); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -371,4 +372,58 @@ func TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther(t *testing.T) {
 		require.Equal(t, len(clients), countClients(clients, isSynced))
 		knownissue.ExpectFailure(t, violation, "twice the time")
 	})
+}
+
+// hungWebhook converts custom resources, and hangs from call number firstHungCall.
+type hungWebhook struct {
+	callCount     atomic.Int64
+	firstHungCall int64
+	ended         <-chan struct{}
+}
+
+func (d *hungWebhook) Decode(data []byte, defaults *schema.GroupVersionKind, into runtime.Object) (runtime.Object, *schema.GroupVersionKind, error) {
+	if d.callCount.Add(1) >= d.firstHungCall {
+		<-d.ended
+	}
+	return unstructured.UnstructuredJSONScheme.Decode(data, defaults, into)
+}
+
+// startWatchesOfHungType returns clientCount clients of a type of its own, which shares budget.
+func startWatchesOfHungType(t *testing.T, budget *memorybudget.Budget, name string, clientCount int, firstHungCall int64) []*fakeClient {
+	hub, source := newTestHub(t, nil)
+	for index := range 2 * probeKeyLimit {
+		source.writePod(t, strconv.Itoa(index), "a", 0)
+		source.events[index].Kv.Value = []byte(`{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"x"}}`)
+	}
+	hub.budget, hub.objectType.Resource.Resource = budget, name
+	hub.objectType.Codec = &hungWebhook{firstHungCall: firstHungCall, ended: t.Context().Done()}
+	hub.objectType.NewObject = func() runtime.Object {
+		return &unstructured.Unstructured{Object: map[string]any{"apiVersion": "example.com/v2", "kind": "Widget"}}
+	}
+	return startClients(t, hub, newSnapshotRequest(t, ""), clientCount, 0)
+}
+
+func TestHungWebhookBlocksNoOtherType(t *testing.T) {
+	for _, example := range []struct {
+		clientCount   int
+		firstHungCall int64
+		timeout       time.Duration
+	}{{10, 1, 2 * maxSeatWait}, {1, 2, 2 * stallTimeout}} {
+		synctest.Test(t, func(t *testing.T) {
+			hub, source := newTestHub(t, nil)
+			for index := range 2 * probeKeyLimit {
+				source.writePod(t, strconv.Itoa(index), "a", 0)
+			}
+			var hung []*fakeClient
+			for index := range testBudgetBytes / (bulkBufferBytes + maxSmallGroupBytes) {
+				hung = append(hung, startWatchesOfHungType(t, hub.budget, fmt.Sprint("type", index), example.clientCount, example.firstHungCall)...)
+			}
+			time.Sleep(2 * maxSeatWait)
+			require.Equal(t, len(hung), countClients(hung, func(c *fakeClient) bool { return c.isSeatReleased.Load() }))
+
+			healthy := startClients(t, hub, newSnapshotRequest(t, ""), 1, 0)[0]
+			time.Sleep(example.timeout)
+			require.True(t, healthy.isSynced.Load())
+		})
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/util/flowcontrol"
 
@@ -223,4 +225,50 @@ func (w *watcher) sendReplay(isBulk bool, idleTimeout time.Duration) error {
 // newHintedContext returns the context of a private read, which needs only the selected objects.
 func (w *watcher) newHintedContext() context.Context {
 	return storeclient.WithHint(w.ctx, selector.NewHint(w.hub.objectType, w.request.Predicate))
+}
+
+// decodeGroup stops at the first error, and leaves it to sendGroup. A conversion webhook that hangs takes no context, so
+// decodeGroup abandons group to it if no object has been decoded for stallTimeout, and another watcher waits for memory.
+func (w *watcher) decodeGroup(group []*change) error {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	var hasAdvanced atomic.Bool
+	finished, filter := make(chan struct{}), w.selector
+	go func() {
+		defer close(finished)
+		decodeConcurrently(ctx, len(group), func(index int) {
+			if _, _, err := group[index].selectEvent(filter); err != nil {
+				cancel()
+			}
+			hasAdvanced.Store(true)
+		})
+	}()
+	ticker := time.NewTicker(maxSeatWait)
+	defer ticker.Stop()
+	for idleTime := time.Duration(0); idleTime < stallTimeout || w.hub.budget.GetWaiterCount() == 0; {
+		select {
+		case <-finished:
+			return w.ctx.Err()
+		case <-ticker.C:
+		}
+		if idleTime += maxSeatWait; hasAdvanced.Swap(false) {
+			idleTime = 0
+		} else {
+			flowcontrol.WatchInitialized(w.ctx)
+		}
+	}
+	return apierrors.NewTooManyRequests(fmt.Sprintf("a conversion webhook or KMS plugin of %v has not answered for %v", w.hub.objectType.Resource, stallTimeout), 1)
+}
+
+// probeConversion converts one object of page, if any needs that. While the webhook hangs, a new watcher thus waits for it
+// with neither a seat nor a reservation.
+func (w *watcher) probeConversion(page storeclient.Batch) error {
+	defer w.startSeatTimer()()
+	for _, c := range newChanges(w.ctx, w.hub.objectType, page.Events) {
+		if c.current.GetUnconvertedValue() != nil {
+			_, _, err := c.selectEvent(w.selector)
+			return err
+		}
+	}
+	return nil
 }

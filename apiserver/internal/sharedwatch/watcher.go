@@ -151,7 +151,9 @@ func (w *watcher) sendSnapshot() (state, error) {
 	if err == nil && !page.HasMore {
 		_, err = w.sendPage(page, func() bool { return false })
 	} else if err == nil || errors.Is(err, storeclient.ErrTooLarge) {
-		err = w.sendPages(ctx, adaptKeyLimit(1, page))
+		if err = w.probeConversion(page); err == nil {
+			err = w.sendPages(ctx, adaptKeyLimit(1, page))
+		}
 	}
 	if err == nil && w.request.MarksSnapshotEnd {
 		err = w.sendBookmark(true)
