@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup/integrity"
 	"github.com/rovana-cloud/kshard/internal/raftgroup/raftstore"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
@@ -127,27 +128,47 @@ func TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison(t *testing.T) 
 	knownissue.ExpectFailure(t, checkFirstVersion(c.readKey()), "version 0")
 }
 
+func (c *testCluster) exportVersions() (versions []domain.StoredVersion) {
+	for progress := (copyProgress{}); progress.Through == 0; {
+		reply, isExported := c.callNode(c.leader, &exportRequest{Target: wire.Target{Shard: testShard}, Move: 1, Progress: progress, ScanBytes: 1}).(*exportReply)
+		if !isExported {
+			break
+		}
+		progress, versions = reply.Progress, append(versions, reply.Chunk.Versions...)
+	}
+	return versions
+}
+
+func TestKnownIssueCopyOfTheLeaderConfirmsItsAlteredRecord(t *testing.T) {
+	c := startCluster(t)
+	// The comparison of a large shard takes many minutes.
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isComparison := message.(*integrity.ChecksumRequest)
+		return !isComparison
+	}
+	c.alterVersionNumber(true)
+	copied := c.followers[0]
+	copied.Run(func() { copied.service.findReplica(testShard).group.GetDatabase().RecordDamage(integrity.ErrDiverged) })
+	c.RunFor(5 * time.Second)
+	c.runMoveStep(wire.StepPrepare)
+	var violation error
+	for _, version := range c.exportVersions() {
+		violation = checkFirstVersion(version.KeyValue)
+	}
+	knownissue.ExpectFailure(t, violation, "version 2")
+}
+
 func TestMoveExportsOnlyWhatASecondReplicaHas(t *testing.T) {
 	c := startCluster(t)
 	c.alterVersionNumber(true)
 	c.runMoveStep(wire.StepPrepare)
-	exportVersions := func() (versions []domain.StoredVersion) {
-		for progress := (copyProgress{}); progress.Through == 0; {
-			reply, isExported := c.callNode(c.leader, &exportRequest{Target: wire.Target{Shard: testShard}, Move: 1, Progress: progress, ScanBytes: 1}).(*exportReply)
-			if !isExported {
-				break
-			}
-			progress, versions = reply.Progress, append(versions, reply.Chunk.Versions...)
-		}
-		return versions
-	}
-	require.Empty(t, exportVersions())
+	require.Empty(t, c.exportVersions())
 
 	// The refusal has started a comparison, which stops the leader.
 	c.RunFor(time.Second)
 	require.False(t, c.leader.isLeader())
 	c.waitForLeader(c.followers)
-	versions := exportVersions()
+	versions := c.exportVersions()
 	require.Len(t, versions, 1)
 	require.NoError(t, checkFirstVersion(versions[0].KeyValue))
 }
