@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -132,7 +131,7 @@ type List struct {
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
 // list when the last chunk has left the process or the client has gone.
 func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
-	if request.IsCountOnly || request.Span.IsSingleKey() || !g.loop.IsVersionActive(codec.Version6) {
+	if request.IsCountOnly || request.Span.IsSingleKey() {
 		request.Hint = nil
 	}
 	l := g.takePrefetchedPage(request)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -122,4 +123,22 @@ func TestHintIsIgnoredBeforeFormatVersion6(t *testing.T) {
 		})
 	})
 	require.True(t, s.RunUntil(time.Second, func() bool { return keyCount == smallNamespaceKeys }))
+}
+
+func TestListThatPrecedesTheCatalogKeepsItsHint(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, make([]byte, 100))
+	s.InitialVersion = codec.Version5
+	s.node = s.StartNode(2)
+	view := cluster.NewView()
+	s.node.Run(func() { s.gateway = New(s.node.Loop, Dependencies{View: view, Shards: s, Revisions: s}, Options{}) })
+	request := ListRequest{Span: getNamespaceSpan(smallNamespace), Hint: newIntervalHint(1000)}
+	call := s.startList(request, 0)
+	s.RunFor(time.Second)
+	s.node.Run(func() {
+		s.node.Loop.RaiseActiveVersion(codec.Version6)
+		view.Publish(s.view.GetState())
+	})
+	require.True(t, s.RunUntil(time.Second, func() bool { return call.isDone }))
+	require.NoError(t, call.err)
+	require.Len(t, selectMatches(request.Hint, s.selectKeyValues(request.Span)), call.keyCount)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -56,6 +57,10 @@ func (r *listReader) read(task *eventloop.Task) error {
 	r.startTime = r.gateway.loop.GetTime()
 	if err := r.selectSnapshot(task); err != nil {
 		return err
+	}
+	// Only a ready gateway knows the format version.
+	if !r.gateway.loop.IsVersionActive(codec.Version6) {
+		r.request.Hint = nil
 	}
 	r.ingestRevision = r.gateway.getState().IngestRevision
 	if err := r.resolveStart(task); err != nil {

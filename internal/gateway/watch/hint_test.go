@@ -243,3 +243,17 @@ func TestHintIsIgnoredBeforeFormatVersion6(t *testing.T) {
 	require.True(t, m.RunUntil(settleTime, func() bool { return len(stream.watchers) > 0 }))
 	require.Nil(t, stream.watchers[0].filter)
 }
+
+func TestWatchThatPrecedesTheCatalogKeepsItsHint(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.InitialVersion = codec.Version5
+	node := m.StartNode(gatewayNodeID + 1)
+	var stream *Stream
+	node.Run(func() {
+		stream = NewHub(node.Loop, m.view, m, m, Options{}).OpenStream(func([]etcdwire.WatchResponse, int64) {})
+		stream.Create(Request{Span: typeSpan, StartRevision: 1, Hint: newNodeHint(0)})
+		node.Loop.RaiseActiveVersion(codec.Version6)
+	})
+	require.True(t, m.RunUntil(settleTime, func() bool { return len(stream.watchers) > 0 }))
+	require.NotNil(t, stream.watchers[0].filter)
+}

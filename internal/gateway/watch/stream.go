@@ -96,9 +96,6 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 func (s *Stream) Create(request Request) {
 	// No revision reaches the bound, and later sums cannot overflow.
 	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
-	if !s.hub.loop.IsVersionActive(codec.Version6) {
-		request.Hint = nil
-	}
 	s.createCount++
 	number, knownRevision := s.createCount, s.hub.revisions.GetKnownRevision()
 	start := func(headerRevision domain.Revision) {
@@ -211,6 +208,9 @@ func (s *Stream) findRefusalReason(request Request) string {
 
 // startWatcher treats only the changes through creationRevision as history: a start just after a list needs no replay.
 func (s *Stream) startWatcher(request Request, creationRevision, headerRevision domain.Revision) {
+	if !s.hub.loop.IsVersionActive(codec.Version6) {
+		request.Hint = nil
+	}
 	response := etcdwire.WatchResponse{Header: etcdwire.Header{Revision: headerRevision}, IsCreated: true}
 	if reason := s.findRefusalReason(request); reason != "" {
 		response.WatchID, response.IsCanceled, response.CancelReason = NoWatchID, true, reason
