@@ -8,5 +8,5 @@
   After an outage of over 5 s, `--wait-until-safe` waits until that number is back, or for 72% of the outage plus 2 s, at most 144 s.
 - **Rejected:** a wait by time alone, which would delay each restart although all clients are back.
 - **Cost:** a field of the heartbeat in format 7. Before that format is active, status does not wait. Behind a load balancer, connections do not return, so it waits for the whole time.
-- **Limit:** a new leader of the catalog counts an outage from the start of its term, and forgets a return that preceded it.
+- **Limit:** a new leader of the catalog counts an outage from the start of its term, and forgets a return that preceded it. `TestKnownIssueNewLeaderForgetsTheReturnOfAGateway` is the expected failure.
 - **Tests:** `TestDialOutlastsAnOutageOfItsGateway`, `TestClientsAreExpectedForTheirBackoffAfterAnOutage`, `TestReturnedGatewayIsAProblemUntilItsClientsAreBack`.

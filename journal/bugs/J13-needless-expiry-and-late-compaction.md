@@ -11,17 +11,17 @@ changes every five minutes. A wide span takes the highest of those bounds and of
 
 A Compact call that takes effect at once polls the other gateways until they have its catalog version, for up to 2 s.
 It also needs a majority of the sequencer's members, whose replies carry the compaction revision from format 5. A pinned list already read the sequencer for its header,
-and now checks the result. A resumed watch reads it before its first event.
+and now checks the result. A resumed watch reads it at its creation.
 
 Enforcement by the shards alone was rejected. Buffered events, prefetched pages and cached counts reach no shard, a follower can be as stale as the gateway, and a dead shard would fail each Compact call.
 
-**Still open.**
+**Still open (D19).**
 
 - A watch on a key that was absent at its start, or on a part of a namespace or type, can expire because of the other keys there. To tell an absent key from one that was
   created and deleted, a shard would have to remember every deleted name forever, so no bounded store is exact. A filter of deleted names would only lower the rate, and was not built.
   The watch's revision is below the compaction, where etcd expires it too. `TestWatchOfAnAbsentKeyExpiresForItsNamespace` is the expected failure.
 - The same holds for a watch on an empty namespace, once the mark of another one has been folded into the type's floor. That takes 24 hours without a key, so the watch's revision is
-  older than that. A move can pass the floor on to a namespace that both shards share. `TestWatchOfAnEmptyNamespaceExpiresForAFoldedMark` is the expected failure.
+  older than that. A move can pass the floor on to a namespace that both shards share. `TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark` is the expected failure.
 
 **No bounded store fixes these.** After revision R, let any subset of n names be created and deleted, and then compact. An exact store expires a watch from R on a name if and only if it is in
 the subset, so it needs 2^n different states, although it holds no key and no history. Kubernetes generates names without end. A store with fewer states must confuse two subsets, and then

@@ -8,6 +8,6 @@
 - **Fix:** the leader asks the other voters for the checksum of the versions that it has read from its database: those through the chunk's revision and
   between its two cursors, so a missing record counts too. It replies once one agrees. A mismatch starts a comparison, which rebuilds the wrong replica.
 - **Rejected:** a whole comparison before each move. It takes 43 minutes for 20 GiB, and misses a later alteration.
-- **Limit:** a follower that is an unconfirmed copy of the leader confirms its error. The marks of discarded history are not compared.
+- **Limit:** a follower that is an unconfirmed copy of the leader confirms its error ([D83](../leads-of-the-gateway.md#d83-a-copy-confirms-an-altered-record)). The marks of discarded history are not compared.
 - **Cost:** every replica of the source reads the moving span, and each chunk takes one more round trip.
 - **Test:** `TestMoveExportsOnlyWhatASecondReplicaHas` in `internal/replica`.

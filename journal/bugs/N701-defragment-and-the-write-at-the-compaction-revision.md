@@ -6,5 +6,6 @@
   If R+1 has a write, the watch works, but the value that the write at R has replaced stays on disk until a later compaction and erasure. `kshard erase` has neither limit.
   A long response at R that is already being sent when Defragment starts can expire too; its repetition succeeds.
 - **Cause:** the store discards a change and the version that it has replaced together, and has no event without its previous value.
-- **Why it is open:** such an event needs a new log entry, and changes to moves, retried writes and the watch path. It was not attempted.
+- **Why it is open:** such an event needs a new log entry, and changes to moves, retried writes and the watch path. It was not built.
+  A gateway could rebuild the event of a put from the version that R has left, but only by a scan of the watch's range, and not that of a delete, whose key is gone.
 - **Test:** `TestKnownIssueWatchFromTheCompactionRevisionExpiresAfterDefragment` (gateway).

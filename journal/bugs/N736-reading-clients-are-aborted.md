@@ -9,4 +9,5 @@
   client over a second. With 64 waiters, `shouldAbort` then ends the watch. Its client waits again, which keeps the number of waiters at that limit.
 - **Fix:** Client sockets have `TCP_NOTSENT_LOWAT`. The timeouts are 10 s, 3 s in an overload, and 30 s for a client that has resumed a blocked write.
   Slow readers get pages of 32 KiB with small reservations. All 100 then finished in 36 s, without an abort.
+- **Remainder:** readers of objects above 32 KiB take turns, which bounds their memory. `TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther` is the expected failure.
 - **Tests:** `TestClientThatReadsIsNotAbortedInAnOverload`, `TestSlowReadersOfSmallObjectsReadAtOnce`.

@@ -6,4 +6,5 @@
 - **Cause:** a deletion of at most 2,048 keys counts as short, whatever its duration.
 - **Fix:** none starts beside a deletion that has outlasted another of 5 s or more.
 - **Remainder:** the first slow deletion of few keys can still prolong another beyond 20 s.
-- **Test:** that test, of which 28 of 30 seeds now pass. Seeds 23 and 59 time out in its first move, before any deletion, and are not traced.
+- **Why that stays:** its duration is unknown at its start. Strictly serial deletions would make one of five keys wait for minutes.
+- **Tests:** `TestKnownIssueSlowDeletionOfFewKeysProlongsAnother` is the expected failure. The fixed part has N207's test, of which 28 of 30 seeds now pass. Seeds 23 and 59 time out in its first move, before any deletion, and are not traced.
