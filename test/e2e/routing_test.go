@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,8 +63,15 @@ func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
 	}
 	require.Subset(t, slices.Collect(maps.Values(serverIndexes)), []int{0, 1})
 
+	watcher, err := getResource("pods").Watch(ctx, metav1.ListOptions{})
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(servers[serverIndexes["pods"]].GetPID(), syscall.SIGSTOP))
+	for event := range watcher.ResultChan() {
+		require.Equal(t, watch.Error, event.Type)
+	}
+	require.NoError(t, ctx.Err(), "the proxy must end the watch of a paused server")
+
 	servers[serverIndexes["pods"]].Kill()
-	var watcher watch.Interface
 	harness.WaitUntil(t, "the other server takes the watches of pods", func() (err error) {
 		watcher, err = getResource("pods").Watch(ctx, metav1.ListOptions{})
 		return err
