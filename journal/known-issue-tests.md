@@ -20,16 +20,19 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D6](bugs/N1-returning-majority.md) | `TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision` |
 | [D7](bugs/J5-replaced-majority-acknowledges.md) | `TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` |
 | [D11](bugs/J2-disputed-replicas-keep-answering.md) | `TestKnownIssueAlteredRecordIsServedUntilAComparison`, `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison`, `TestKnownIssueAlteredBlockCountIsServed`, `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` |
+| [D83](leads-of-the-gateway.md#d83-a-copy-confirms-an-altered-record) | `TestKnownIssueCopyOfTheLeaderConfirmsItsAlteredRecord` |
 | [D16](bugs/D16-interrupted-command-applies-late.md) | `TestKnownIssueLateCallAddsAShard` |
 | [N663](bugs/N663-past-ttls-too-long.md) | None written. |
 | [E8](bugs/E8-restore-time-too-early-after-a-pause.md) | None: it depends on the timing of real faults. `TestTimeThatTheLogDoesNotDateIsRefused` checks the bound of 3 s. |
 | [N666](bugs/N666-merged-range-deletes-hide-past-states.md) | `TestKnownIssueMergedIntervalsHideAStateBetweenDeletions` |
 | [D17](bugs/N5-upgrade-from-v0.1.0-diverges.md) | `TestImportStoresTheCountPagesOfTheFirstRelease` |
+| [D15](bugs/D15-read-inside-a-range-delete.md) | `TestKnownIssueRevisionInsideARangeDeletionHasPartOfItsKeys` |
+| [D19](bugs/J13-needless-expiry-and-late-compaction.md) | `TestWatchOfAnAbsentKeyExpiresForItsNamespace`, `TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark` |
 | [D18](bugs/N431-move-to-shard-recovered-in-format-4.md) | `TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory` |
-| [D90](bugs/D90-previous-gateway-refuses-reads-in-a-range-delete.md) | None: the defect is in the program of v0.5.0, and was not reproduced. |
+| [D90](bugs/D90-previous-gateway-refuses-reads-in-a-range-delete.md) | `TestKnownIssueUnpinnedReadInsideARangeDeletionIsRefused` |
 | [D21](bugs/D21-false-alarm-of-a-former-leader.md) | `TestKnownIssueLosslessRecoveryLeavesAForkOfAFormerLeader` |
 | [D24](bugs/D24-previous-gateway-lets-a-reader-write.md) | `TestKnownIssueRenewedReaderOfV060CanWriteOnV050` |
-| [D27](bugs/D27-limits-of-an-erasure.md) | None written. |
+| [D27](bugs/D27-limits-of-an-erasure.md) | `TestKnownIssueMoveDelaysAnErasure`, `TestKnownIssueNamespaceOfADiscardedKeyStaysStored` |
 | [N701](bugs/N701-defragment-and-the-write-at-the-compaction-revision.md) | `TestKnownIssueWatchFromTheCompactionRevisionExpiresAfterDefragment` |
 | [E33](bugs/E33-relist-storm-is-slow.md) | None: tests time no real execution. `scripts/measure_load.py storm` shows it. |
 | [D36, D37](bugs/D36-overload-collapses.md) | `TestKnownIssueFirstRefusalsOfAnOverloadAreLate` |
@@ -42,8 +45,9 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N891](bugs/N891-evicted-response-fails-as-internal.md) | `TestKnownIssueWritersThatStallTogetherGetAnotherResponseDropped` |
 | [D67](bugs/N123-slow-links-delay-fast-stream.md) | `TestKnownIssueFirstSlowTransfersOfSeparateEventsDelayAFastStream` |
 | [N812](bugs/N812-many-watches-hold-the-loop.md) | `TestKnownIssueEventReachesAllItsWatchersInOneStep` |
-| [D30](bugs/D30-fast-replay-grows-memory.md) | None: the queue is in kube-apiserver's etcd client, and its growth depends on real decoding speed. |
-| [N736](bugs/N736-reading-clients-are-aborted.md) | None: it compares real durations with those of kube-apiserver. |
+| [D30](bugs/D30-fast-replay-grows-memory.md) | `TestKnownIssueReplayOutrunsASlowDecoder` |
+| [N736](bugs/N736-reading-clients-are-aborted.md) | `TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther` |
+| [N921](bugs/N920-hung-webhook-blocks-other-types.md) | `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats` |
 | [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | `TestKnownIssueStalledShardHoldsAllWritesInFormat6` |
 | [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |
@@ -52,15 +56,16 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N672](bugs/N672-gap-deletes-standby.md) | `TestKnownIssueStandbyNeedsItsLocationDuringAWholeLoad` |
 | [D55](bugs/D55-two-zones-rolled-back.md) | None: it is a lost majority, after which `recover catalog` is the documented step. |
 | [D43](bugs/J16-throttled-gateway-keeps-clients.md) | `probeThroughPausedGateway`, in `TestPromisesHoldUnderOperatorErrors` |
-| [E26](bugs/E26-returned-gateway-stays-unused.md) | None written. |
+| [E26](bugs/E26-returned-gateway-stays-unused.md) | `TestKnownIssueNewLeaderForgetsTheReturnOfAGateway` |
 | [D59](bugs/N543-jumbo-frame-loss-stops-small-requests.md) | `TestKnownIssueInstantRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` |
 | [D60](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestGatewaysStayReadyWhileMostNodesAreDown` |
 | [D57](bugs/N562-distant-followers-keep-stalled-leader.md) | `TestKnownIssueDistantFollowersKeepAStalledLeaderInFormat6` |
-| [N894](bugs/N894-slow-deletion-prolongs-another.md) | None written. |
+| [N894](bugs/N894-slow-deletion-prolongs-another.md) | `TestKnownIssueSlowDeletionOfFewKeysProlongsAnother` |
 | [N831](bugs/N831-resumed-watches-stall-during-splits.md) | `TestKnownIssueLargeEventsOfManyPartsAreReadRepeatedly` |
 | [N800](bugs/N800-slow-shard-holds-the-start-queue.md) | `TestKnownIssueListsOfASlightlySlowShardDelayThoseOfAnotherShard` |
 | [D32](bugs/J23-follower-fills-and-snapshot-repeats.md) | `TestKnownIssueSnapshotOfASlowFollowerRepeats` |
-| [D31](bugs/D31-altered-value-stops-index-builds.md) | None written. |
+| [D31](bugs/D31-altered-value-stops-index-builds.md) | `TestKnownIssueAlteredValueStopsABackfillInFormat6` |
+| [N922](bugs/N922-kms-outage-fails-new-secrets.md) | None: it needs a KMS plugin and two API servers. |
 | [D77](bugs/N204-distant-destination-limits-move-rate.md), [N435](bugs/N435-moves-delay-expiry.md) | `TestKnownIssueDefaultSendBufferLimitsTheCopyRate`, `TestKnownIssueMovesDelayExpiry` |
 | [D62](bugs/D62-shard-waits-for-its-longest-log.md) | `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` |
 | [D63](bugs/N229-recovery-selects-small-disks.md) | `TestKnownIssueNewControllerSelectsSmallNodesInFormat6` |
@@ -77,6 +82,7 @@ These of D1 to D77 have no line in the README.
 |---|---|---|
 | [D2](bugs/D2-forgotten-witness-overrides.md) | Fixed | `TestAttestationUsesTheOverridesOfThePreviousRelease` |
 | [D8](bugs/D8-no-end-marker.md) | Fixed | `TestReplayReportsACleanStopAndPendingChanges` |
+| [D12](bugs/N524-created-header-precedes-write.md) | Fixed | `TestCreatedHeaderOfAResumedWatchFollowsAnAcknowledgedWrite` |
 | [D22](bugs/D22-any-client-starts-an-erasure.md) | Fixed | `TestErasedValuesLeaveAllFiles` |
 | [D23](bugs/N23-incomplete-handshakes-exceed-memory.md) | Fixed | `TestIncompleteHandshakesKeepOutNoClient` |
 | [D26](bugs/D26-node-permissions-outlast-a-shard.md) | Fixed | `TestFailedOrStalledWatchGrantsNothing` |

@@ -358,3 +358,10 @@ A model that wrote neither found them as strict as before, and the deleted tests
   `TestSkipReplacesAnUnfinishedBatch` requires that the replaced batch can no longer be finished.
 - `TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain` required a new ingest, as evidence that the segment was not stored under the former limit.
   It now reads the shards to show that, and then requires the exact state without a new ingest.
+
+Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resumed watch waits for a sequencer read. These tests had required or assumed that it does not. No other model has checked them yet.
+
+- `TestWatchOfOldClusterExpiresOnGatewayWithoutCoordinators` still requires that the open watch expires without the coordinators. The new watch is requested meanwhile, and must expire once they are back.
+- `TestDeadShardStallsOnlyItsWatches` allows the one read. `TestWatchExpiresForACompactionThatTheViewLacks` no longer forbids it. Their checks of events and expiry are unchanged.
+- `checkConcurrentReplays` and four other tests of the package wait for their creates before the same checks.
+- The expected failure `TestKnownIssueWatchMissesWritesOfAHealthyShard` writes 5 s after the crash. Directly after it, the watch now passes the dead shard by the sequencer's bounds, which is correct.

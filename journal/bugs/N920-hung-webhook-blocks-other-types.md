@@ -1,6 +1,6 @@
 # N920, N921: a hung conversion webhook takes the memory and the seats of other types' watches
 
-**Found by** a model tester of the clients, on kshard-apiserver. **State:** fixed.
+**Found by** a model tester of the clients, on kshard-apiserver. **State:** fixed, apart from the limit below.
 
 - **How it showed:** 22 watch-lists of types whose webhook hung left one of 20 ConfigMaps without an event for minutes (N920). 60 of them held 360 of 368 seats of priority and fairness (N921).
 - **Cause:** a watcher decoded a whole group, at 30 s for every ten objects, while it held its reservation and its seat. Those that waited for the memory held their seats too.
@@ -8,5 +8,5 @@
   After 10 s without one, the watch ends with status 429 if others wait for memory.
 - **Result:** in one run of each of the tester's scripts, the ConfigMaps took 0.2 s, with one type and with 22. Another account's reads took at most 1 s instead of 13 s.
 - **Cost:** one more call of the webhook for each watch-list. An abandoned group, at most 128 KiB or one object, is outside the budget until the webhook's timeout.
-- **Limit:** if the first four objects exceed 64 KiB or need no conversion, watchers still queue with their seats, and each turn takes 10 s.
-- **Test:** `TestHungWebhookBlocksNoOtherType`.
+- **Limit:** if the first four objects exceed 64 KiB or need no conversion, or the webhook hangs only later, watchers still queue with their seats, and each turn takes 10 s.
+- **Tests:** `TestHungWebhookBlocksNoOtherType`, and the expected failure `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats`.

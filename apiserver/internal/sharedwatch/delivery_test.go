@@ -427,3 +427,21 @@ func TestHungWebhookBlocksNoOtherType(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats(t *testing.T) {
+	const clientCount = 10
+	synctest.Test(t, func(t *testing.T) {
+		budget := memorybudget.New(testBudgetBytes, testBudgetBytes)
+		others := budget.NewReservation("")
+		require.True(t, others.TryAcquire("others", testBudgetBytes))
+		// Each probe succeeds, and the webhook hangs afterward.
+		clients := startWatchesOfHungType(t, budget, "widgets", clientCount, clientCount+1)
+		others.Release()
+		time.Sleep(stallTimeout / 2)
+		var violation error
+		if count := countClients(clients, func(c *fakeClient) bool { return !c.isSeatReleased.Load() }); count > 0 {
+			violation = fmt.Errorf("%d watchers keep their seats", count)
+		}
+		knownissue.ExpectFailure(t, violation, "keep their seats")
+	})
+}
