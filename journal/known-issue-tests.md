@@ -7,7 +7,6 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 |---|---|
 | [N623](bugs/N623-stalled-informer-deletes-orphans.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
 | [N624](bugs/N624-stalled-pod-informer-exceeds-quota.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
-| [N641](bugs/N641-backup-continues-across-cluster-rollback.md) | None written. |
 | [D1](bugs/D1-downgrade-after-catalog-recovery.md) | None: only the released programs of v0.5.0 and v0.6.0 take part. |
 | [D4](bugs/D4-stale-boot-record.md) | `TestStaleBootRecordDoesNotAcceptASnapshot` |
 | [N691](bugs/N691-check-omits-replaced-witness.md) | None written. |
@@ -21,13 +20,14 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D7](bugs/J5-replaced-majority-acknowledges.md) | `TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` |
 | [D11](bugs/J2-disputed-replicas-keep-answering.md) | `TestKnownIssueAlteredRecordIsServedUntilAComparison`, `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison`, `TestKnownIssueAlteredBlockCountIsServed`, `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` |
 | [D83](leads-of-the-gateway.md#d83-a-copy-confirms-an-altered-record) | `TestKnownIssueCopyOfTheLeaderConfirmsItsAlteredRecord` |
-| [D16](bugs/D16-interrupted-command-applies-late.md) | `TestKnownIssueLateCallAddsAShard` |
-| [N663](bugs/N663-past-ttls-too-long.md) | None written. |
-| [E8](bugs/E8-restore-time-too-early-after-a-pause.md) | None: it depends on the timing of real faults. `TestTimeThatTheLogDoesNotDateIsRefused` checks the bound of 3 s. |
+| [D16](bugs/D16-interrupted-command-applies-late.md) | `TestKnownIssueInterruptedCallAppliesWithinItsLifetime` |
+| [N663](bugs/N663-past-ttls-too-long.md) | `TestKnownIssueRestartOfAnIdleShardDelaysPastDeadlines` |
+| [E8](bugs/E8-restore-time-too-early-after-a-pause.md) | `TestKnownIssueTimeBetweenDistantMarksSelectsAnEarlyState` |
 | [N666](bugs/N666-merged-range-deletes-hide-past-states.md) | `TestKnownIssueMergedIntervalsHideAStateBetweenDeletions` |
 | [D17](bugs/N5-upgrade-from-v0.1.0-diverges.md) | `TestImportStoresTheCountPagesOfTheFirstRelease` |
 | [D15](bugs/D15-read-inside-a-range-delete.md) | `TestKnownIssueRevisionInsideARangeDeletionHasPartOfItsKeys` |
 | [D19](bugs/J13-needless-expiry-and-late-compaction.md) | `TestWatchOfAnAbsentKeyExpiresForItsNamespace`, `TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark` |
+| [D20](bugs/N481-import-moves-remove-restart-gaps.md) | `TestImportKeepsHistoryAtRevisionsThatBothClustersIssued`, `TestImportKeepsHistoryAtSkippedRevisionsAfterItsMoves` |
 | [D18](bugs/N431-move-to-shard-recovered-in-format-4.md) | `TestKnownIssueMoveToAShardWithItsOwnCompactionDiscardsHistory` |
 | [D90](bugs/D90-previous-gateway-refuses-reads-in-a-range-delete.md) | `TestKnownIssueUnpinnedReadInsideARangeDeletionIsRefused` |
 | [D21](bugs/D21-false-alarm-of-a-former-leader.md) | `TestKnownIssueLosslessRecoveryLeavesAForkOfAFormerLeader` |
@@ -47,7 +47,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N812](bugs/N812-many-watches-hold-the-loop.md) | `TestKnownIssueEventReachesAllItsWatchersInOneStep` |
 | [D30](bugs/D30-fast-replay-grows-memory.md) | `TestKnownIssueReplayOutrunsASlowDecoder` |
 | [N736](bugs/N736-reading-clients-are-aborted.md) | `TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther` |
-| [N921](bugs/N920-hung-webhook-blocks-other-types.md) | `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats` |
+| [N921](bugs/N921-hung-webhook-holds-seats.md) | `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats` |
 | [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | `TestKnownIssueStalledShardHoldsAllWritesInFormat6` |
 | [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |

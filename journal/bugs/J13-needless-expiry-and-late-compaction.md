@@ -1,6 +1,6 @@
 # Watches expired because of other keys, and gateways served compacted history
 
-**Found by** the project's earlier runs, whose tests were then changed to accept it.
+**Found by** the project's earlier runs, whose tests were then changed to accept it. **State:** fixed, except for absent keys and empty namespaces (D19), for which no fix is possible.
 
 **Symptom.** A watch on several types expired after any key of its shards was compacted. After a Compact call, another gateway could still serve the history.
 

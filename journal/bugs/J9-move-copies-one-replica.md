@@ -1,6 +1,6 @@
 # J9: a move copies from one replica
 
-**Found by** [the work on value checksums](../value-checksums.md#open), by reading. **State:** fixed in format 5.
+**Found by** [the work on value checksums](../value-checksums.md#open), by reading. **State:** fixed in format 5, except for D83.
 
 - **How it showed:** in a test, the source's leader had a record with an altered version number, and exported it. All replicas of the destination
   would store it, and the source's intact replicas would delete theirs.

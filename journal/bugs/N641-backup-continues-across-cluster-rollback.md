@@ -1,6 +1,6 @@
 # N641: a continuous backup continues its chain after the whole cluster was rolled back
 
-**Found by** a model tester, at d7491697. **State:** fixed, unless the last saved change is compacted.
+**Found by** a model tester, at d7491697. **State:** fixed.
 
 - **How it showed** (`backup-continues-across-cluster-rollback.py`):
   1. Run a continuous backup and a standby. Stop the cluster, copy every data directory, and start it.
