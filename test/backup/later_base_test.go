@@ -247,13 +247,14 @@ func TestSkippedSegmentIsNeverStored(t *testing.T) {
 	require.NoError(t, log.archive.Store.DeleteObjects(t.Context(), "log", []string{fmt.Sprintf("%016d", lostSequence)}))
 	log.deleteKey("deleted in the gap")
 	end := log.startChain()
-	follower := standby.startSubcommand(t, "restore", log.location, "--follow")
-	standby.waitForStandby(t, end)
-	follower.Stop(t)
-	paused.resume()
-	waitForOutput(t, paused.Process, fmt.Sprint("following after revision ", end.Revision))
+	// The second follower ends with its skip, before it discards any history.
+	standby.startProxiedCommand(t, &interruption{isAfterCall: true, isSelected: func(request *ingest.Request) bool {
+		return request.Standby != nil && request.Standby.Stored.Sequence == end.Sequence
+	}}, "restore", log.location, "--follow").waitForInterruption(t)
 	// The follower of v0.6.0 stores the segment although the catalog's reply is ahead of it.
 	require.NoError(t, first.StoreChanges(t.Context(), skippedChanges, paging.StoredValues))
+	paused.resume()
+	waitForOutput(t, paused.Process, fmt.Sprint("following after revision ", end.Revision))
 	standby.requirePromotionOfIngest(t, first.ID)
 	require.Empty(t, standby.readState(t, 0))
 }
