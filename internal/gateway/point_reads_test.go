@@ -161,6 +161,37 @@ func TestOverloadOfReadsKeepsTheRateOfAnswersAndIsRefusedPromptly(t *testing.T) 
 	require.Less(t, slices.Max(c.measureReads(key, revision, time.Second)), 10*time.Millisecond)
 }
 
+// A follower that lags because of an overload is cold too, and must not delay the refusals.
+func TestBacklogOfReadsIsNotRefusedWhileReplicasLoadTheirCaches(t *testing.T) {
+	const capacity, stepCount, overloadFactor, overloadSeconds = 2500, 100, 2, 5
+	for _, isLoading := range []bool{true, false} {
+		c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+		c.write(key, wire.MutationPut)
+		c.limitReadLink(time.Second / capacity)
+		c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+			if reply, isReply := message.(*wire.ReplicaReadReply); isReply {
+				reply.IsCold, reply.IsLoading = true, isLoading
+			}
+			return true
+		}
+		answeredCount := 0
+		for range overloadSeconds * stepCount {
+			c.gatewayNode.Run(func() {
+				for range overloadFactor * capacity / stepCount {
+					c.gateway.Read(key, func(_ *wire.ReadReply, err error) {
+						if err == nil {
+							answeredCount++
+						}
+					})
+				}
+			})
+			c.RunFor(time.Second / stepCount)
+		}
+		c.RunFor(2 * overloadSeconds * time.Second)
+		require.Equal(t, isLoading, answeredCount == overloadFactor*capacity*overloadSeconds, "%d reads were answered", answeredCount)
+	}
+}
+
 func TestReadsAndScansAvoidANodeThatCatchesUpAlthoughItAnswersFirst(t *testing.T) {
 	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
 	revision := c.write(key, wire.MutationPut)

@@ -157,7 +157,21 @@ func TestNodeIsColdWhileItOpensItsReplicas(t *testing.T) {
 	node.Run(func() { c.startService(node) })
 	c.RunFor(time.Second)
 	require.False(t, node.service.IsWarm())
+	var loadingReports []bool
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		reply, isReply := message.(*wire.ReplicaReadReply)
+		if isReply {
+			loadingReports = append(loadingReports, reply.IsLoading)
+		}
+		return !isReply
+	}
+	probeNode := func() {
+		node.service.handleReplicaReadRequest(eventloop.Caller{Node: clientNode}, &wire.ReplicaReadRequest{})
+	}
+	node.Run(probeNode)
 	node.WorkStallRate = 0
 	node.ResumeWork()
 	c.waitUntil("the node is warm", node.service.IsWarm)
+	node.Run(probeNode)
+	require.Equal(t, []bool{true, false}, loadingReports)
 }

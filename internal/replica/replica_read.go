@@ -34,7 +34,8 @@ func (s *Service) handleReplicaReadRequest(caller eventloop.Caller, request *wir
 		c = &readResponder{loop: s.loop}
 		c.triggerReply = s.loop.NewTrigger(c.sendReply)
 	}
-	c.caller, c.reply.ReplicaReadHeader, c.reply.IsCold = caller, request.ReplicaReadHeader, !s.IsWarm() || s.isCatchingUp
+	c.caller, c.reply.ReplicaReadHeader = caller, request.ReplicaReadHeader
+	c.reply.IsLoading, c.reply.IsCold = !s.IsWarm(), !s.IsWarm() || s.isCatchingUp
 	c.reply.Reads = slices.Grow(c.reply.Reads, min(len(request.Keys), maxReadsPerReply))
 	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {

@@ -109,6 +109,14 @@ type Peer struct {
 	IsProbed bool
 	// ColdUntil is when the peer's last report expires that it is loading its cache or catching up with its logs.
 	ColdUntil time.Duration
+	// WasLoading is true if that report was of the first kind.
+	WasLoading bool
+}
+
+// IsLoadingCache reports whether node has recently stated that it is loading its cache. node may be zero.
+func (l *Loop) IsLoadingCache(node domain.NodeID) bool {
+	peer := l.peers[node]
+	return peer != nil && peer.WasLoading && l.GetTime() < peer.ColdUntil
 }
 
 // GetPath returns the path that calls to the peer currently take.

@@ -8,6 +8,9 @@ const (
 	overloadInterval = 500 * time.Millisecond
 	// An overload begins after persistentIntervalCount consecutive intervals with a persistent backlog.
 	persistentIntervalCount = 3
+	// While the server loads its cache, a backlog counts as persistent only after maxLoadingBacklogAge. A longer wait
+	// would let requests expire, which leaves the outcome of a write unknown to its client.
+	maxLoadingBacklogAge = 8 * time.Second
 	// A backlog persists if its arrivals are at least these shares of its served requests. One below largeBacklogCount
 	// must grow, because closed-loop clients keep it constant. A large one need not, because a limit of memory may bound it.
 	smallBacklogShare, largeBacklogShare = 9.0 / 8, 7.0 / 8
@@ -34,6 +37,8 @@ type overloadDetector struct {
 	overloadEnd time.Duration
 	// persistentCount is the number of the last intervals with a persistent backlog and no overload.
 	persistentCount int
+	// backlogStart is the end of the last interval in which the queue was empty.
+	backlogStart time.Duration
 	// serviceRate is the served requests a second, and groupRate the turns a second of a group that is never empty.
 	serviceRate, groupRate float64
 
@@ -55,7 +60,7 @@ func (d *overloadDetector) recordRefusal(now time.Duration) {
 }
 
 // advanceInterval precedes each change of the queue, which holds queuedCount requests.
-func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int) {
+func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int, isServerLoading func() bool) {
 	d.wasEmpty = d.wasEmpty || queuedCount == 0
 	elapsed := now - d.intervalStart
 	if elapsed < overloadInterval || d.servedCount <= 0 && !d.wasEmpty {
@@ -75,9 +80,17 @@ func (d *overloadDetector) advanceInterval(now time.Duration, queuedCount int) {
 	if d.persistentCount++; d.wasEmpty || now < d.overloadEnd || float64(d.arrivalCount) < minShare*float64(d.servedCount) {
 		d.persistentCount = 0
 	}
+	if d.wasEmpty {
+		d.backlogStart = now
+	} else if now-d.backlogStart < maxLoadingBacklogAge && isServerLoading != nil && isServerLoading() {
+		d.persistentCount = 0
+	}
 	if d.persistentCount >= persistentIntervalCount && queuedCount >= minOverloadCount &&
 		(float64(queuedCount) > d.serviceRate*maxBurstDuration.Seconds() || d.maxWait >= maxFlowWait) {
 		d.overloadEnd = now + overloadLifetime
 	}
-	*d = overloadDetector{overloadEnd: d.overloadEnd, persistentCount: d.persistentCount, serviceRate: d.serviceRate, groupRate: d.groupRate, intervalStart: now}
+	*d = overloadDetector{
+		overloadEnd: d.overloadEnd, persistentCount: d.persistentCount, backlogStart: d.backlogStart,
+		serviceRate: d.serviceRate, groupRate: d.groupRate, intervalStart: now,
+	}
 }

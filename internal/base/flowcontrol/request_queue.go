@@ -34,6 +34,8 @@ const (
 type RequestQueue[Key comparable, Value any] struct {
 	// MinOutageBacklog replaces defaultMinOutageBacklog, unless it is zero.
 	MinOutageBacklog int
+	// IsServerLoading may be nil. It reports whether the requests' server is loading its cache, so that its capacity is about to rise.
+	IsServerLoading func() bool
 
 	// groups and turns hold the groups that have requests.
 	groups map[Key]*requestGroup[Key, Value]
@@ -92,7 +94,7 @@ func (q *RequestQueue[Key, Value]) IsOverloaded(now time.Duration) bool {
 // caller should Push it, or else refuse it.
 func (q *RequestQueue[Key, Value]) AdmitRequest(now time.Duration, key Key, flowName string) bool {
 	d := &q.overload
-	d.advanceInterval(now, q.queuedCount)
+	d.advanceInterval(now, q.queuedCount, q.IsServerLoading)
 	d.arrivalCount++
 	q.arrivalCount++
 	group, turnCount := q.groups[key], 1
@@ -146,7 +148,7 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	if index < 0 {
 		return request, false
 	}
-	q.overload.advanceInterval(now, q.queuedCount)
+	q.overload.advanceInterval(now, q.queuedCount, q.IsServerLoading)
 	if q.IsOverloaded(now) {
 		q.outageEnd = 0
 	} else if now-q.progressTime >= BacklogAge && q.queuedCount >= cmp.Or(q.MinOutageBacklog, defaultMinOutageBacklog) {

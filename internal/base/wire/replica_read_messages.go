@@ -100,6 +100,8 @@ type ReplicaReadReply struct {
 	Reads []ReplicaRead
 	// IsCold is true while the node loads its cache after a start, or catches up with a log. Its reads are slow until then.
 	IsCold bool
+	// IsLoading is the first of those cases, which an overload cannot cause. It is false before format version 7.
+	IsLoading bool
 }
 
 // Code implements codec.Coder.
@@ -109,6 +111,9 @@ func (m *ReplicaReadReply) Code(c *codec.Codec) {
 	codec.CodeList(c, &m.Reads, (*ReplicaRead).Code)
 	if c.HasVersion(codec.Version4) {
 		c.CodeBool(&m.IsCold)
+	}
+	if c.HasVersion(codec.Version7) {
+		c.CodeBool(&m.IsLoading)
 	}
 }
 

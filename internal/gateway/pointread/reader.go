@@ -146,7 +146,7 @@ func (r *Reader) handleReply(caller eventloop.Caller, reply *wire.ReplicaReadRep
 	// A read at a revision may have waited for a write, which says nothing about the node.
 	if reply.Revision == 0 {
 		latency := r.loop.GetTime() - reply.SendTime
-		r.sources.recordLatency(caller, latency, reply.IsCold)
+		r.sources.recordLatency(caller, latency, reply)
 		r.leaders.RecordReadLatency(latency)
 		r.statistics.ReplicaTimes.AddDuration(latency)
 	}

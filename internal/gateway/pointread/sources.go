@@ -107,12 +107,12 @@ func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.ReplicaRead
 	s.loop.NotifyOverPath(id, request)
 }
 
-func (s *sourceSelector) recordLatency(sender eventloop.Caller, latency time.Duration, isCold bool) {
+func (s *sourceSelector) recordLatency(sender eventloop.Caller, latency time.Duration, reply *wire.ReplicaReadReply) {
 	peer, node, now := s.loop.GetPeer(sender.Node), s.getNode(sender.Node), s.loop.GetTime()
 	if sender.IsRelayed() == peer.IsRelayed { // Releases up to v0.6.0 answer a relayed request directly.
 		peer.GetPath().RecordReply(latency)
 	}
-	if peer.ColdUntil = 0; isCold {
+	if peer.ColdUntil, peer.WasLoading = 0, reply.IsLoading; reply.IsCold {
 		peer.ColdUntil = now + coldLifetime
 	}
 	weight := min(max(float64(now-node.sampleTime)/float64(latencyWindow), minSampleWeight), 1)
@@ -144,6 +144,12 @@ func (s *sourceSelector) selectSources(shard domain.ShardID, now time.Duration) 
 	}
 	sources.first, sources.second, sources.hedgeDelay, sources.selectionTime = first.node, second.node, min(s.getSlowLatency(first.latency), maxHedgeDelay), now
 	return sources
+}
+
+// isFirstSourceLoading reports whether the replica that was last selected for shard is loading its cache.
+func (s *sourceSelector) isFirstSourceLoading(shard domain.ShardID) bool {
+	sources := s.shards[shard]
+	return sources != nil && s.loop.IsLoadingCache(sources.first)
 }
 
 // getSlowLatency returns the latency that is clearly worse than usual.

@@ -53,7 +53,7 @@ func startSelector(t *testing.T) *selectorFixture {
 	node := f.StartNode(1)
 	f.selector = newSourceSelector(node.Loop, view, func(shard domain.ShardID) domain.NodeID { return domain.NodeID(3 * shard) })
 	eventloop.Handle(node.Loop, func(caller eventloop.Caller, reply *wire.ReplicaReadReply) {
-		f.selector.recordLatency(caller, f.GetTime()-reply.SendTime, false)
+		f.selector.recordLatency(caller, f.GetTime()-reply.SendTime, reply)
 	})
 	node.Run(func() { node.Loop.RunEvery(100*time.Millisecond, f.readShards) })
 	f.RunFor(time.Second)

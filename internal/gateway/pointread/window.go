@@ -38,6 +38,7 @@ func (r *Reader) getWindow(shard domain.ShardID) *readWindow {
 	if window == nil {
 		window = &readWindow{reader: r, shard: shard, size: initialWindowSize}
 		r.windows[shard], window.triggerAdmission = window, r.loop.NewTrigger(window.admitReads)
+		window.waiting.IsServerLoading = func() bool { return r.sources.isFirstSourceLoading(shard) }
 	}
 	return window
 }

@@ -65,6 +65,7 @@ func (c *Client) getShard(id domain.ShardID) *shardState {
 	if shard == nil {
 		shard = &shardState{client: c, id: id, window: float64(c.loop.Tuning.ShardClient.MinWindow), oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
 		shard.waiting.MinOutageBacklog = c.loop.Tuning.ShardClient.MinWindow / outageBacklogDivisor
+		shard.waiting.IsServerLoading = func() bool { return c.loop.IsLoadingCache(shard.leader) }
 		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
 		shard.retries.initialize(c.loop)
 		c.shards[id] = shard

@@ -93,7 +93,6 @@ func requireSuccesses(t *testing.T, results []writeResult, maxLatency time.Durat
 	}
 }
 
-// A shard whose replicas load their caches is the same case.
 func TestOverloadKeepsTheRateOfSuccessesAndIsRefusedPromptly(t *testing.T) {
 	for _, test := range []struct {
 		factor       float64
@@ -229,16 +228,39 @@ func TestKnownIssueFirstRefusalsOfAnOverloadAreLate(t *testing.T) {
 	knownissue.ExpectFailure(t, violation, "was refused after")
 }
 
+// reportLoading records the leader's report, which a gateway gets with its replica reads, until duration has passed.
+func (s *loadedShard) reportLoading(duration time.Duration) {
+	for _, gateway := range s.gateways {
+		gateway.Run(func() {
+			peer := gateway.Loop.GetPeer(1)
+			peer.WasLoading, peer.ColdUntil = true, gateway.Loop.GetTime()+duration
+		})
+	}
+}
+
 // Replicas that load their caches lack capacity for a few seconds, and then clear the backlog well within RequestTimeout.
-func TestKnownIssueShortOverloadOfAColdStartIsRefused(t *testing.T) {
-	var violation error
+func TestShortOverloadOfAColdStartIsNotRefused(t *testing.T) {
 	s := startLoadedShard(t, 1)
-	for _, result := range append(s.offerLoad(2, 4*time.Second), s.offerLoad(0.2, 10*time.Second)...) {
-		if result.status == wire.StatusOverloaded {
-			violation = fmt.Errorf("a write was refused at %v", result.endTime)
+	s.reportLoading(6 * time.Second)
+	s.offerLoad(2, 6*time.Second)
+	s.offerLoad(0.2, 10*time.Second)
+	requireSuccesses(t, s.results, RequestTimeout)
+	require.Len(t, s.results, s.writeCount)
+}
+
+func TestOverloadDuringALongCacheLoadIsRefusedBeforeWritesExpire(t *testing.T) {
+	for _, stallDuration := range []time.Duration{0, 12 * time.Second} {
+		s := startLoadedShard(t, 1)
+		s.reportLoading(time.Hour)
+		s.idleTime = s.GetTime() + stallDuration
+		s.offerLoad(4, 18*time.Second)
+		for _, result := range s.offerLoad(4, 5*time.Second) {
+			require.True(t, result.status == wire.StatusOK || result.latency < time.Second, "%+v", result)
+		}
+		for _, result := range s.results {
+			require.True(t, result.status == wire.StatusOK || result.status == wire.StatusOverloaded, "%+v", result)
 		}
 	}
-	knownissue.ExpectFailure(t, violation, "was refused at")
 }
 
 // The shard answers 40 writes of 1 MiB a second.
