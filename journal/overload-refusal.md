@@ -16,7 +16,7 @@ Only the first is addressed. A queue for the second was built and [removed](#the
 
 | Part | Rule |
 |---|---|
-| `flowcontrol.RequestQueue` | Each flow is served in order. A backlog of 1.5 s of work that has not shrunk during 1.5 s of service is an overload. The queue then refuses a request that would wait 250 ms, or has waited 600 ms. |
+| `flowcontrol.RequestQueue` | Each flow is served in order. A backlog of 1.5 s of work that has not shrunk during 1.5 s of service is an overload. The queue then refuses a request that would wait 250 ms, or has waited 600 ms. While its replica [loads its cache](bugs/N781-cold-start-refuses-requests.md), the backlog must first be 8 s old. |
 | `frontend.refusedFlows` | For 50 to 100 ms, the workers repeat a refusal of a shard's queue, before they compress the value. |
 | `shardclient.adjustWindow` | The window follows an operation's whole latency, with its retries and copies, down to 64. |
 
@@ -122,7 +122,7 @@ In the later build, writes took the time of reads. The likely cause is that thei
 - Newest-first order remains for the backlog of an outage, as `TestNewOperationsOvertakeTheBacklogOfAnOutage` requires. The retry budget, `retryingCount` and the separate window of reads remain too.
   One window for reads and writes was not built. It would keep their ratio, but let a slow disk refuse reads.
 - A cancellation does not remove a call from a shard's queue.
-- No run above had separate machines or kube-apiserver. A cold start [refuses requests that could have waited](bugs/N781-cold-start-refuses-requests.md).
+- No run above had separate machines or kube-apiserver.
 
 ## A mechanism that no seed reached
 

@@ -9,4 +9,5 @@
 - **690fad1 is not the fix.** At 175,000 operations/s, 33% of the requests failed with it and 30% without. Small values need few file mappings, so it may still help with large ones.
 - **Tried:** serving before loading, with 16 jobs for cache misses instead of 3, and one job for the load. At that rate the first 12 s served 49,000 operations/s instead of 21,000.
   But the failures lasted 40 s instead of 20, and 45% of the requests failed, 21,000 of them by a timeout. It was not kept.
-- **Test:** the excess is now [refused](../overload-refusal.md), as `TestOverloadKeepsTheRateOfSuccessesAndIsRefusedPromptly` shows on a scripted shard. A cold start now [refuses 3% of the requests of 30 s, until second 6](N781-cold-start-refuses-requests.md). Only `scripts/measure_load.py cold-start` measures the cold capacity.
+- **Now:** the excess [waits for 8 s](N781-cold-start-refuses-requests.md), and is then [refused](../overload-refusal.md). Only `scripts/measure_load.py cold-start` measures the cold capacity.
+- **Test:** `TestKnownIssueBacklogOfALongCacheLoadIsRefused` is the expected failure, on a scripted shard.

@@ -9,7 +9,14 @@
 - **Effect:** no request could be served anyway. The gateways return with the majorities, but gRPC's backoff can delay their clients.
 - **Why no fix exists:** the case "two with a minority of the nodes" of `TestOnlyGatewaysThatAloneCannotServeWithdraw` is that partition. The same gateways reach the same nodes, and P8 demands
   that they withdraw. A refused connection does not separate the two: a machine without power sends none, and a firewall that rejects packets does.
-- **Test:** `TestGatewaysStayReadyWhileMostNodesAreDown`
+- **Test:** `TestGatewaysStayReadyWhileMostNodesAreDown` is the expected failure.
+
+Two changes of `Withdrawal.isIsolated` were built. Each removes the symptom, and leaves the clients of a partition on gateways that cannot serve. Neither was kept.
+
+| A gateway stays ready if | Most nodes are down | Partition |
+|---|---|---|
+| It reaches a majority of the gateways | The test passes. | "two from all others" and "two with a minority of the nodes" fail. |
+| Each silent gateway refuses its connections | On nine real processes, both remaining gateways stay ready after five nodes are killed. | They withdraw behind a firewall that drops packets. Behind one that sends TCP resets they stay ready, although the third gateway serves. |
 
 ## A restarted coordinator waits
 

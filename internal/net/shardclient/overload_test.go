@@ -248,6 +248,19 @@ func TestShortOverloadOfAColdStartIsNotRefused(t *testing.T) {
 	require.Len(t, s.results, s.writeCount)
 }
 
+// The shard would have answered every write within RequestTimeout.
+func TestKnownIssueBacklogOfALongCacheLoadIsRefused(t *testing.T) {
+	var violation error
+	s := startLoadedShard(t, 1)
+	s.reportLoading(12 * time.Second)
+	for _, result := range s.offerLoad(1.5, 12*time.Second) {
+		if result.status == wire.StatusOverloaded {
+			violation = fmt.Errorf("a write was refused at %v", result.endTime)
+		}
+	}
+	knownissue.ExpectFailure(t, violation, "was refused at")
+}
+
 func TestOverloadDuringALongCacheLoadIsRefusedBeforeWritesExpire(t *testing.T) {
 	for _, stallDuration := range []time.Duration{0, 12 * time.Second} {
 		s := startLoadedShard(t, 1)
