@@ -154,7 +154,7 @@ func (l *Log) createCheckpoint() *record {
 }
 
 // retireSegments recycles or deletes the segments before firstSequence. Only a segment with a salt can follow
-// its records with the former contents of a file.
+// its records with the former contents of a file, and recoverTail expects those only in a file of SegmentSize.
 func (l *Log) retireSegments(firstSequence uint32) error {
 	count := int(firstSequence - l.segments[0].sequence)
 	if count == 0 {
@@ -172,7 +172,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		var err error
 		if old.sequence <= archivedSequence {
 			err = l.fs.Rename(path, l.getPath(ArchivePrefix+l.fs.PathBase(path)))
-		} else if len(l.spareNames) < maxSpareCount && old.sequence > unusableSequence && l.getActiveSegment().salt != "" {
+		} else if len(l.spareNames) < maxSpareCount && old.sequence > unusableSequence && old.fileSize >= l.options.SegmentSize && l.getActiveSegment().salt != "" {
 			name := formatFileName(old.sequence, spareSuffix)
 			l.spareNames, err = append(l.spareNames, name), l.fs.Rename(path, l.getPath(name))
 		} else {

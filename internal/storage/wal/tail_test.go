@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -220,4 +221,20 @@ func TestDamagedRecordWithinOneSectorIsReportedAfterAPowerLoss(t *testing.T) {
 		clear(contents[f.getActiveSegment().length-60:][:50])
 		return contents
 	})
+}
+
+// In a short file, recoverTail would take the last bytes of the former contents for a damaged record.
+func TestShortSegmentIsNotRecycled(t *testing.T) {
+	for size := 1000; size < 1200; size += recordAlignment {
+		disk := vfs.NewCrashableMem()
+		log := openWithSalt(t, disk, false)
+		writeEntry(t, log, bytes.Repeat([]byte{1}, size))
+		require.NoError(t, log.Close())
+		for log = openWithSalt(t, disk, true); log.getActiveSegment().sequence < 3 || log.getActiveSegment().length < 1500; {
+			log.Truncate(1, log.getReplica(1).getLastIndex())
+			if writeEntry(t, log, nil); log.getActiveSegment().sequence == 3 {
+				requireIntactLog(t, openWithSalt(t, disk.CrashClone(vfs.CrashCloneCfg{}), true), log.getReplica(1).getLastIndex())
+			}
+		}
+	}
 }
