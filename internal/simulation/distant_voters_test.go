@@ -107,3 +107,16 @@ func TestTransferTakesOneTermWithDistantCoordinators(t *testing.T) {
 		})
 	}
 }
+
+// The activation of a format version needs these answers.
+func TestProbesReachDistantNodes(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		defer c.delayAllLinks(task, 1100*time.Millisecond)()
+		answerCount := 0
+		c.runRequestTask(c.coordinators[0].process, func(task *eventloop.Task, p *process) {
+			answerCount = len(p.Catalog.ProbeVersions(task, listIDs(c.machines)))
+		})
+		task.Sleep(5 * time.Second)
+		assert.Equal(t, len(c.machines), answerCount)
+	})
+}

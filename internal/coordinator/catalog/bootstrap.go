@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	probeTimeout  = 500 * time.Millisecond
-	probeInterval = 25 * time.Millisecond
+	probeTimeout = 500 * time.Millisecond
+	// maxProbeTimeout allows for a distant node. Two such rounds are shorter than reportTimeout.
+	maxProbeTimeout = 4 * time.Second
+	probeInterval   = 25 * time.Millisecond
 	// foundingDelay lets the heartbeats of an existing cluster's nodes arrive, when the configuration
 	// lists none of those nodes. It exceeds the longest gap between those.
 	foundingDelay = HeartbeatInterval + 3*maxRetryDelay
@@ -116,7 +118,8 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *catalogstate.Bootstra
 	coordinators := b.options.Coordinators
 	founding := &catalogstate.BootstrapCluster{ClusterID: b.loop.Random.Uint64()>>11 | 1, KeyPrefix: b.options.KeyPrefix, Settings: b.options.Settings}
 	var missing []domain.NodeID
-	replies := b.probeNodes(task, coordinators)
+	timeout := getStartProbeTimeout(b.loop.GetTime() - b.startTime)
+	replies := b.probeNodes(task, coordinators, timeout)
 	for index, reply := range replies {
 		switch {
 		case reply != nil && reply.Founding != nil && slices.ContainsFunc(reply.Founding.Coordinators, b.isOwnDisk):
@@ -131,7 +134,7 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *catalogstate.Bootstra
 	isFounder := coordinators[0] == b.loop.ID && len(missing) == 0 && (len(b.options.OtherNodes) > 0 || uptime >= foundingDelay)
 	if isFounder {
 		// A silent storage node may hold the data of a cluster whose coordinators have lost their disks.
-		for index, reply := range b.probeNodes(task, b.options.OtherNodes) {
+		for index, reply := range b.probeNodes(task, b.options.OtherNodes, timeout) {
 			if node := b.options.OtherNodes[index]; reply == nil && !slices.Contains(b.options.DisklessNodes, node) {
 				missing, isFounder = append(missing, node), false
 			}
@@ -172,15 +175,22 @@ func (b *bootstrapper) isOwnDisk(node cluster.Node) bool {
 	return node.ID == b.loop.ID && node.Disk == b.options.Host.GetDisk()
 }
 
-// probeNodes returns the reply of each of nodes, or nil for one that did not answer.
-func (b *bootstrapper) probeNodes(task *eventloop.Task, nodes []domain.NodeID) []*probeReply {
+// getStartProbeTimeout returns the timeout of a probe by a node without a state, which has measured no round trip.
+// It grows with uptime, so a silent node delays a start only briefly, and a distant one is heard in the end.
+func getStartProbeTimeout(uptime time.Duration) time.Duration {
+	return min(max(probeTimeout, uptime/4), maxProbeTimeout)
+}
+
+// probeNodes returns the reply of each of nodes, or nil for one that did not answer within timeout or two of its round trips.
+func (b *bootstrapper) probeNodes(task *eventloop.Task, nodes []domain.NodeID, timeout time.Duration) []*probeReply {
 	replies, pendingCount := make([]*probeReply, len(nodes)), len(nodes)
 	if pendingCount == 0 {
 		return nil
 	}
+	timeout = max(timeout, 2*cluster.GetMinRetryInterval(len(nodes)))
 	task.Wait(func(resolve func()) {
 		for index, node := range nodes {
-			b.loop.Call(node, &probeRequest{}, max(probeTimeout, 2*cluster.GetMinRetryInterval(len(nodes))), func(message wire.Message, _ error) {
+			b.loop.Call(node, &probeRequest{}, max(timeout, min(2*b.loop.GetPath(node).RoundTrip, maxProbeTimeout)), func(message wire.Message, _ error) {
 				if reply, ok := message.(*probeReply); ok {
 					replies[index] = reply
 					b.deleteReport(node)

@@ -216,3 +216,14 @@ func TestPausedFounderKeepsTheRepliesOfItsRound(t *testing.T) {
 	}
 	require.Nil(t, c.nodes[1].client.bootstrapper.founding)
 }
+
+func TestFounderHearsNodesBeyondTheProbeTimeout(t *testing.T) {
+	const roundTrip = 3 * probeTimeout
+	c := newTestCluster(t, 1)
+	c.GetExtraDelay = func(domain.NodeID, domain.NodeID, wire.Message) time.Duration { return roundTrip / 2 }
+	for _, id := range c.coordinators {
+		c.startNode(id, cluster.RoleCoordinator)
+	}
+	c.RunFor(15 * time.Second)
+	require.NotNil(t, c.nodes[1].client.bootstrapper.founding)
+}

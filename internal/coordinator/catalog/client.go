@@ -171,7 +171,7 @@ func (c *Client) describeNode() cluster.Node {
 // ProbeDisks asks nodes for their disks. It omits the nodes that do not answer, and has zero for one that still checks its disk.
 func (c *Client) ProbeDisks(task *eventloop.Task, nodes []domain.NodeID) map[domain.NodeID]domain.DiskID {
 	disks := map[domain.NodeID]domain.DiskID{}
-	for index, reply := range c.bootstrapper.probeNodes(task, nodes) {
+	for index, reply := range c.bootstrapper.probeNodes(task, nodes, probeTimeout) {
 		if reply != nil {
 			disks[nodes[index]] = reply.Node.Disk
 		}

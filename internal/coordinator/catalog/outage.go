@@ -20,7 +20,7 @@ func (c *Client) DescribeOutage(task *eventloop.Task) string {
 		coordinators = slices.Compact(slices.Sorted(slices.Values(coordinators)))
 	}
 	var absent, checking, emptied []domain.NodeID
-	for index, reply := range c.bootstrapper.probeNodes(task, coordinators) {
+	for index, reply := range c.bootstrapper.probeNodes(task, coordinators, probeTimeout) {
 		switch node := coordinators[index]; {
 		case reply == nil:
 			absent = append(absent, node)

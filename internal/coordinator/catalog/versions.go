@@ -8,8 +8,9 @@ import (
 )
 
 // ProbeVersions asks nodes for their versions. It omits the nodes that do not answer.
+// A coordinator does not measure its round trips to gateways, so it allows for the longest.
 func (c *Client) ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) (versions []catalogstate.NodeVersion) {
-	for index, reply := range c.bootstrapper.probeNodes(task, nodes) {
+	for index, reply := range c.bootstrapper.probeNodes(task, nodes, maxProbeTimeout) {
 		if reply != nil {
 			versions = append(versions, catalogstate.NodeVersion{Node: nodes[index], MaxVersion: reply.MaxVersion})
 		}
