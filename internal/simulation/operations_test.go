@@ -20,6 +20,7 @@ import (
 
 var (
 	operationSeedCount = flag.Uint64("operation-seeds", 80, "number of seeds of TestClusterSurvivesEachStopThatStatusAllows, of which -short runs a tenth")
+	zoneMoveSeedCount  = flag.Uint64("zone-move-seeds", 12, "number of seeds of TestZoneCanStopAtAnyStepOfAMoveWithinIt")
 	firstOperationSeed = flag.Uint64("first-operation-seed", 1, "the first of those seeds")
 )
 
@@ -183,6 +184,12 @@ func (r *operationsRun) stopAllowedMachines(task *eventloop.Task) {
 		task.Sleep(r.tuning.Placement.ReplicaMoveInterval / 2)
 	}
 	r.crashMachines(stopped...)
+	r.requireService(task, stopped)
+	r.restartMachines(stopped...)
+}
+
+// requireService requires that all keys and the catalog are writable while the machines stopped are down.
+func (r *operationsRun) requireService(task *eventloop.Task, stopped []*machine) {
 	// A quorum that is lost only by a later step of a change must show too.
 	for range 2 {
 		r.requestAllKeys(task, wire.MutationPut)
@@ -191,7 +198,6 @@ func (r *operationsRun) stopAllowedMachines(task *eventloop.Task) {
 		})
 		task.Sleep(r.drawSkewedDuration(8 * time.Second))
 	}
-	r.restartMachines(stopped...)
 }
 
 func runOperations(seed uint64) *Result {
@@ -240,5 +246,37 @@ func TestSixCoordinatorsRecoverAloneRightAfterAReplacement(t *testing.T) {
 			r.waitUntil(task, "the replacement", func() bool { return !r.getState().FindShard(domain.CatalogShard).HasReplicaOn(drained) })
 			r.cutPower(task)
 		}))
+	}
+}
+
+// A successor takes over its predecessor's vote in one joint change, so no step of the move needs their zone.
+func TestZoneCanStopAtAnyStepOfAMoveWithinIt(t *testing.T) {
+	for seed := uint64(1); seed <= *zoneMoveSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			selected := newTopologyScenario()
+			selected.hasZones, selected.deadNodeTimeout = true, time.Hour
+			requireNoViolations(t, runOperator(seed, selected, func(r *operationsRun, task *eventloop.Task) {
+				role := []cluster.Role{cluster.RoleCoordinator, cluster.RoleStorage}[seed/2%2]
+				drained := drawElement(r.random, r.listMachines(role)...)
+				r.addMachines(1, role)
+				spare := r.machines[len(r.machines)-1]
+				spare.Zone = drained.Zone
+				r.restartMachines(spare)
+				r.waitUntil(task, "the spare to register", func() bool { return spare.process.CheckMembership() == nil })
+				r.waitUntilSafe(task)
+				task.Loop.StartTask(func(task *eventloop.Task) {
+					callAdmin(r.simulation, task, admin.MethodDrainNode, admin.NodeRequest{Node: drained.ID}, nil)
+				})
+				task.WaitUntil(time.Millisecond, func() bool {
+					return slices.ContainsFunc(r.getState().Shards, func(shard cluster.Shard) bool { return shard.HasReplicaOn(spare.ID) })
+				})
+				task.Sleep(r.drawSkewedDuration(2 * time.Second))
+				stopped := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.Zone != spare.Zone })
+				r.crashMachines(stopped...)
+				r.requireService(task, stopped)
+				r.restartMachines(stopped...)
+			}))
+		})
 	}
 }
