@@ -78,12 +78,17 @@ func checkMemoryIsReleased(s *simulation, task *eventloop.Task) {
 }
 
 func isSettled(s *simulation) bool {
+	return isClusterSettled(s) && !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.requestCount > 0 })
+}
+
+// isClusterSettled is isSettled for a cluster whose clients may still send requests.
+func isClusterSettled(s *simulation) bool {
 	state := s.getState()
 	return !s.clients.isCompacting && len(state.Moves) == 0 && len(state.Deletions) == 0 && isRepaired(s) &&
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining || shard.IsReconfiguring() }) &&
 		!state.Sequencer.IsSealed && slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool {
-			return m.process.requestCount > 0 || m.process.CheckReadiness() != nil || m.process.View.GetState().Version != state.Version
+			return m.process.CheckReadiness() != nil || m.process.View.GetState().Version != state.Version
 		})
 }
 

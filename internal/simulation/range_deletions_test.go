@@ -59,10 +59,10 @@ func (d *deletionTest) getGateway(index int) *machine {
 func (d *deletionTest) moveSpan(span keyspace.Span, destination domain.ShardID) {
 	d.waitUntil(d.task, "a span to move", func() bool {
 		routes := slices.DeleteFunc(d.getState().Routing.Partition(span), func(route keyspace.Route) bool { return route.Shard == destination })
-		if len(routes) > 0 && isSettled(d.simulation) {
+		if len(routes) > 0 && isClusterSettled(d.simulation) {
 			d.startMove(routes[0].Span, destination, false)
 		}
-		return len(routes) == 0 && isSettled(d.simulation)
+		return len(routes) == 0 && isClusterSettled(d.simulation)
 	})
 }
 
