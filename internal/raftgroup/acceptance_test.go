@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -131,4 +132,52 @@ func TestRepeatedCrashesBeforeTheBootRecordAreNoMachineRestart(t *testing.T) {
 	}
 	c.restartNodes(node)
 	c.waitUntil("the disk has passed its check", func() bool { return node.host.GetDisk() != 0 })
+}
+
+// The original matches the boot record of its machine, like the disk of any restarted process.
+func TestKnownIssueOriginalOfAnAcceptedClonePassesItsCheck(t *testing.T) {
+	c := startCoordinators(t)
+	targetNode, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
+	targetNode.bootRecord, stale.bootRecord = record, &world.BootRecord{}
+	c.restartNodes(targetNode, stale)
+	c.RunFor(3 * time.Second)
+	crashNodes(targetNode, stale)
+	original, originalIdentity := targetNode.copyDisk(), targetNode.fileIdentity
+	targetNode.bootRecord, targetNode.fileIdentity = &world.BootRecord{}, originalIdentity+1
+	c.restartNodes(targetNode)
+	c.acceptDisk(targetNode)
+	leader, _ := c.waitForLeader(c.nodes[:2])
+	c.commitEntry(leader, []byte("acknowledged"))
+	crashNodes(c.nodes[:2]...)
+	c.RunFor(time.Second)
+	targetNode.bootRecord, targetNode.fileIdentity, c.options.AcceptedCopyID = record, originalIdentity, ""
+	c.restartNodes(stale)
+	require.NoError(t, c.restartNode(targetNode, original))
+	var violation error
+	if c.electsLeader(c.nodes[1:]) {
+		violation = errors.New("a replica without the acknowledged entry leads")
+	}
+	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+}
+
+// The first replica is not rebuilt yet when the second disk goes back.
+func TestKnownIssueSecondRollbackBeforeARebuildLeavesNoLeader(t *testing.T) {
+	c := startCoordinators(t)
+	crashNodes(c.nodes[:2]...)
+	snapshots := []*vfs.MemFS{c.nodes[0].copyDisk(), c.nodes[1].copyDisk()}
+	c.restartNodes(c.nodes[:2]...)
+	c.RunFor(3 * time.Second)
+	leader, _ := c.waitForLeader(c.nodes)
+	c.commitEntry(leader, []byte("acknowledged"))
+	for index, snapshot := range snapshots {
+		c.nodes[index].Crash()
+		require.NoError(t, c.restartNode(c.nodes[index], snapshot))
+		c.waitUntil("the node has set its store aside", c.nodes[index].hasQuarantine)
+	}
+	c.RunFor(3 * time.Second)
+	var violation error
+	if !c.electsLeader(c.nodes) {
+		violation = errors.New("the group has no leader, although one replica is intact")
+	}
+	knownissue.ExpectFailure(t, violation, "has no leader")
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // smallDisk is half empty, but has no space for a copy of a replica until isEnlarged is set or the replaced replica is deleted.
@@ -33,14 +35,15 @@ func (d smallDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 // recoverOnSmallDisks reports whether the successor of a catalog recovery has a leader before the disks are enlarged.
-func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, hasLongerLog bool) bool {
+// divergeLogs is nil for equal logs.
+func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, divergeLogs func(*cluster.Shard)) bool {
 	var replacedID domain.ShardID
 	var isEnlarged atomic.Bool
 	defer isEnlarged.Store(true)
 	w.restartMachines(w.recoverWithoutSource(task, func(shard *cluster.Shard) {
 		prefixesByNode := map[domain.NodeID]string{}
-		if replacedID = shard.ID; hasLongerLog {
-			w.appendOnlyToLeader(task, shard)
+		if replacedID = shard.ID; divergeLogs != nil {
+			divergeLogs(shard)
 			for _, replica := range shard.Replicas {
 				prefixesByNode[replica.ID.GetNode()] = fmt.Sprintf("replica-%x-", uint64(replica.ID))
 			}
@@ -56,9 +59,29 @@ func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, hasLongerLog b
 }
 
 func TestSuccessorOfEqualLogsNeedsNoSpaceForACopy(t *testing.T) {
-	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) { assert.True(t, w.recoverOnSmallDisks(task, false)) })
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) { assert.True(t, w.recoverOnSmallDisks(task, nil)) })
 }
 
 func TestSuccessorOfUnequalLogsNeedsNoSpaceForACopy(t *testing.T) {
-	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) { assert.True(t, w.recoverOnSmallDisks(task, true)) })
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {
+		assert.True(t, w.recoverOnSmallDisks(task, func(shard *cluster.Shard) { w.appendOnlyToLeader(task, shard) }))
+	})
+}
+
+// The former leader may have a lost write, and the follower has the only second copy of the later entries, so neither yields its space.
+func TestKnownIssueSuccessorOfThreeDifferentLogsNeedsSpaceForACopy(t *testing.T) {
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {
+		var violation error
+		if !w.recoverOnSmallDisks(task, func(shard *cluster.Shard) {
+			filter := w.world.Filter
+			former := w.appendOnlyToLeader(task, shard)
+			w.world.Filter = filter
+			defer w.network.partitionMachines([]*machine{former}, excludeMachines(w.machines, former))()
+			task.Sleep(5 * time.Second)
+			w.appendOnlyToLeader(task, shard)
+		}) {
+			violation = errors.New("the successor has no leader")
+		}
+		knownissue.ExpectFailure(t, violation, "has no leader")
+	})
 }

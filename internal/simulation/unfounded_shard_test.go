@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,24 +17,46 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog/catalogstate"
 )
 
+// addShardWithLostFounders creates a shard of which two of the three founders have lost their disks.
+func (c topology) addShardWithLostFounders(task *eventloop.Task) domain.ShardID {
+	selected, id := c.storageNodes[0], c.getState().LastShardID+1
+	c.addMachines(2, cluster.RoleStorage)
+	lost := c.machines[len(c.machines)-2:]
+	c.restartMachines(lost...)
+	c.waitUntil(task, "the new nodes to register", func() bool { return canLoseDisk(c.simulation, lost[0]) && canLoseDisk(c.simulation, lost[1]) })
+	for _, m := range lost {
+		crashAndReplaceDisk(c.simulation, m, vfs.NewCrashableMem())
+	}
+	c.runOnCoordinator(func(task *eventloop.Task, p *process) {
+		c.executeCommand(task, p, catalogstate.AddShards{FirstID: id, Nodes: [][]domain.NodeID{{selected.ID, lost[0].ID, lost[1].ID}}})
+	})
+	c.waitUntil(task, "one founder to create its replica", func() bool { return selected.process.Host.FindGroup(id) != nil })
+	c.restartMachines(lost...)
+	return id
+}
+
 func TestShardWithLostFoundersCanBeRemoved(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		selected, id := c.storageNodes[0], c.getState().LastShardID+1
-		c.addMachines(2, cluster.RoleStorage)
-		lost := c.machines[len(c.machines)-2:]
-		c.restartMachines(lost...)
-		c.waitUntil(task, "the new nodes to register", func() bool { return canLoseDisk(c.simulation, lost[0]) && canLoseDisk(c.simulation, lost[1]) })
-		for _, m := range lost {
-			crashAndReplaceDisk(c.simulation, m, vfs.NewCrashableMem())
-		}
-		c.runOnCoordinator(func(task *eventloop.Task, p *process) {
-			c.executeCommand(task, p, catalogstate.AddShards{FirstID: id, Nodes: [][]domain.NodeID{{selected.ID, lost[0].ID, lost[1].ID}}})
-		})
-		c.waitUntil(task, "one founder to create its replica", func() bool { return selected.process.Host.FindGroup(id) != nil })
-		c.restartMachines(lost...)
+		id := c.addShardWithLostFounders(task)
 		removeShardWithLostFounders(c.simulation, task, c.getState().FindShard(id))
 		assert.Nil(t, c.getState().FindShard(id))
 	})
+}
+
+func TestKnownIssueShardWithLostFoundersGetsNoLeader(t *testing.T) {
+	var violation error
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		id := c.addShardWithLostFounders(task)
+		if !c.pollUntil(task, 30*time.Second, func() bool {
+			return c.getState().FindShard(id) == nil || slices.ContainsFunc(c.listMachines(cluster.RoleStorage), func(m *machine) bool {
+				return m.process.Host.FindGroup(id) != nil && m.process.Host.FindGroup(id).IsLeader()
+			})
+		}) {
+			violation = errors.New("the new shard has no leader")
+			removeShardWithLostFounders(c.simulation, task, c.getState().FindShard(id))
+		}
+	})
+	knownissue.ExpectFailure(t, violation, "has no leader")
 }
 
 func TestRecoveryDuringTheCreationOfAShardLeavesNoFork(t *testing.T) {

@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // buildEvidence gives the coordinators 1 to len(states) those states. One in stateUnknown is absent.
@@ -103,4 +105,18 @@ func TestWitnessWithAFormerListDoesNotCallTheCurrentOneFinal(t *testing.T) {
 	response := &reply{Coordinators: coordinatorList{CatalogVersion: 1, Nodes: []domain.NodeID{1, 2, 3, 4, 5}}, IsListFinal: true}
 	require.True(t, newAnswer(response, response.Coordinators.Nodes).isListFinal)
 	require.False(t, newAnswer(response, []domain.NodeID{1, 2, 3, 4}).isListFinal)
+}
+
+// Node 3 has replaced node 5, has left, and now replaces node 4, which alone has an intact LSN. Node 1 has returned on a
+// snapshot from the first of those changes, and has got no newer view.
+func TestKnownIssueRecurringListNamesAFormerPredecessor(t *testing.T) {
+	e := buildEvidence([]State{StateUnverified, StateVerified, StateNew})
+	e.answers[3], e.answers[5] = answer{state: StateNew}, answer{state: StateVerified}
+	e.members.LeavingCoordinators = []domain.NodeID{4}
+	require.Equal(t, verdictNoIntactHolder, e.evaluate(), "with the current view")
+	var violation error
+	if e.members.LeavingCoordinators = []domain.NodeID{5}; e.evaluate() == verdictConfirmed {
+		violation = errors.New("the check passes without the replaced witness")
+	}
+	knownissue.ExpectFailure(t, violation, "without the replaced witness")
 }
