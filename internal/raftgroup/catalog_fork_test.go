@@ -123,10 +123,13 @@ func TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained(t *testing.T) {
 	require.Error(t, checkLaggingReplicaIsDeleted(t, shardRemoval{}))
 }
 
-func TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart(t *testing.T) {
-	for _, removal := range []shardRemoval{{isPeerDrained: true, hasMissedTerm: true}, {isPeerDrained: true, isRestarted: true}} {
-		knownissue.ExpectFailure(t, checkLaggingReplicaIsDeleted(t, removal), "has kept")
-	}
+func TestRestartedNodeDeletesTheReplicaOfARemovedShardOnlyIfAPeerWasDrained(t *testing.T) {
+	require.NoError(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isPeerDrained: true, isRestarted: true}))
+	require.Error(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isRestarted: true}))
+}
+
+func TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection(t *testing.T) {
+	knownissue.ExpectFailure(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isPeerDrained: true, hasMissedTerm: true}), "has kept")
 }
 
 type shardRemoval struct{ isPeerDrained, hasMissedTerm, isRestarted bool }

@@ -7,5 +7,5 @@ import (
 )
 
 func TestFormats(t *testing.T) {
-	wiretest.CheckFormats(t, wiretest.Samples{"drainedReplicaList": wiretest.NewZero[drainedReplicaList]})
+	wiretest.CheckFormats(t, wiretest.Samples{"drainedReplicaList": wiretest.NewZero[drainedReplicaList], "pendingDrainList": wiretest.NewZero[pendingDrainList]})
 }

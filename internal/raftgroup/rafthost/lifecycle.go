@@ -141,6 +141,7 @@ func (h *Host) startDisk(task *eventloop.Task) error {
 	}
 	h.setDiskState(diskVerified)
 	h.loop.StartTask(h.fetchCatalogVersion)
+	h.reconciler.resumePendingDrains()
 	h.groups.GetScrubber().StartPasses()
 	for _, group := range h.ListGroups() {
 		group.StartElections()

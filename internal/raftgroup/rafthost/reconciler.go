@@ -37,12 +37,15 @@ type reconciler struct {
 		readRecoveries() ([]cluster.Recovery, error)
 		SetValue(key string, value []byte, done func())
 		removeReplica(record raftstore.ReplicaRecord)
+		GetDisk() domain.DiskID
 		isStopping() bool
 		wakeLifecycle()
 	}
 
 	desiredState *cluster.State
 	bootstrap    *replicaSpecification
+	// pendingDrains are the kept databases for which deleteIfDrained runs.
+	pendingDrains []pendingDrain
 }
 
 func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {

@@ -24,7 +24,9 @@ const (
 	// drainedReplicasKey holds a drainedReplicaList.
 	drainedReplicasKey     = "replication/drained-replicas"
 	maxDrainedReplicaCount = 64
-	// drainQueryDuration is how long a node asks for evidence that it may delete an undrained database. Afterward, only the operator does.
+	// pendingDrainsKey holds a pendingDrainList.
+	pendingDrainsKey = "replication/pending-drains"
+	// drainQueryDuration is how long a process asks for evidence that it may delete an undrained database. Afterward, only the operator does.
 	drainQueryDuration = 10 * time.Minute
 )
 
@@ -68,6 +70,29 @@ func (m *drainQuery) Code(c *codec.Codec) {
 func (*drainQuery) GetKind() wire.Kind { return 54 }
 
 func init() { wire.Register[drainQuery]() }
+
+// pendingDrain describes a kept database, for which the node still sends Query to Members.
+type pendingDrain struct {
+	Query   drainQuery
+	Members []domain.ReplicaID
+}
+
+// Code implements codec.Coder.
+func (m *pendingDrain) Code(c *codec.Codec) {
+	m.Query.Code(c)
+	codec.CodeList(c, &m.Members, (*domain.ReplicaID).Code)
+}
+
+// pendingDrainList holds the latest ones of a disk, newest first.
+type pendingDrainList struct {
+	Drains []pendingDrain
+}
+
+// Code implements codec.Coder.
+func (m *pendingDrainList) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version7, true)
+	codec.CodeList(c, &m.Drains, (*pendingDrain).Code)
+}
 
 // ListRemovedShardDirectories returns the first maxListedUndrainedCount names of the kept databases of removed shards.
 func (h *Host) ListRemovedShardDirectories() []string {
@@ -130,26 +155,56 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record rafts
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
 		c.store.AddValue(drainedReplicasKey, codec.Append(nil, &list))
 	default:
-		query := &drainQuery{raftgroup.DeletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
-		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
+		pending := pendingDrain{drainQuery{raftgroup.DeletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}, members}
+		c.setPendingDrains(append([]pendingDrain{pending}, c.pendingDrains[:min(len(c.pendingDrains), maxDrainedReplicaCount-1)]...))
+		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, pending) })
 	}
 	return err
 }
 
-// deleteIfDrained deletes the kept database name once one of members confirms query. Each can do so only after deleting its own replica.
-func (c *reconciler) deleteIfDrained(task *eventloop.Task, name string, query *drainQuery, members []domain.ReplicaID) {
+// setPendingDrains also stores drains, from format 7.
+func (c *reconciler) setPendingDrains(drains []pendingDrain) {
+	if c.pendingDrains = drains; c.loop.IsVersionActive(codec.Version7) {
+		c.store.AddValue(pendingDrainsKey, codec.Append(nil, &pendingDrainList{drains}))
+	}
+}
+
+// resumePendingDrains continues the queries that an earlier process has left on the verified disk.
+func (c *reconciler) resumePendingDrains() {
+	var list pendingDrainList
+	if codec.Decode(c.store.GetLog().GetValue(pendingDrainsKey), &list) != nil {
+		return
+	}
+	c.pendingDrains = list.Drains
+	for _, pending := range list.Drains {
+		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, pending) })
+	}
+}
+
+// deleteIfDrained deletes the kept database of pending once one of its members confirms the query. Each can do so only after deleting its own replica.
+func (c *reconciler) deleteIfDrained(task *eventloop.Task, pending pendingDrain) {
+	if c.awaitDrainedMember(task, pending) {
+		name := fmt.Sprintf(undrainedNameFormat, pending.Query.Shard, uint64(pending.Query.Replica))
+		var err error
+		task.RunInBackground(func() {
+			err = errors.Join(c.store.Files.FS.RemoveAll(c.store.Files.FS.PathJoin(c.store.Files.Directory, name)), c.store.Files.SyncDirectory(c.store.Files.Directory))
+		})
+		c.loop.Logger.Info("deleted the kept data of a removed shard, whose keys another replica has passed on", "directory", name, "error", err)
+	}
+	if !c.host.isStopping() && c.host.GetDisk() != 0 { // The disk may have been replaced meanwhile.
+		c.setPendingDrains(slices.DeleteFunc(slices.Clone(c.pendingDrains), func(other pendingDrain) bool { return other.Query.Replica == pending.Query.Replica }))
+	}
+}
+
+// awaitDrainedMember reports whether a member of pending has confirmed its query within drainQueryDuration.
+func (c *reconciler) awaitDrainedMember(task *eventloop.Task, pending pendingDrain) bool {
 	for deadline := c.loop.GetTime() + drainQueryDuration; c.loop.GetTime() < deadline && !c.host.isStopping(); task.Sleep(maintenanceInterval) {
-		for _, member := range members {
-			message, _ := task.Call(member.GetNode(), query, raftgroup.DeletionQueryTimeout)
-			if reply, ok := message.(*raftgroup.DeletionReply); !ok || !reply.IsRedundant || c.host.isStopping() {
-				continue
+		for _, member := range pending.Members {
+			message, _ := task.Call(member.GetNode(), &pending.Query, raftgroup.DeletionQueryTimeout)
+			if reply, ok := message.(*raftgroup.DeletionReply); ok && reply.IsRedundant && !c.host.isStopping() {
+				return true
 			}
-			var err error
-			task.RunInBackground(func() {
-				err = errors.Join(c.store.Files.FS.RemoveAll(c.store.Files.FS.PathJoin(c.store.Files.Directory, name)), c.store.Files.SyncDirectory(c.store.Files.Directory))
-			})
-			c.loop.Logger.Info("deleted the kept data of a removed shard, whose keys another replica has passed on", "directory", name, "error", err)
-			return
 		}
 	}
+	return false
 }
