@@ -10,7 +10,7 @@ Each file in this directory records one design decision or measurement, as of it
 | Measurements | [One machine](storm-time.md), [separate machines](full-size-runs.md), [where the time goes](time-breakdown.md), [the roofline](roofline.md), [earlier releases](earlier-figures.md) |
 | Revisions and reads | [The sequencer](quorum-sequencer.md), [reads from any replica](validated-reads.md), [revision floors](revision-floors.md) |
 | Storage | [The database](shard-database.md), [its layout](mvcc-layout.md), [the log](write-ahead-log.md), [damage](damage.md), [erasure](erasure.md) |
-| Rolled-back disks and recovery | [Witnesses](coordinator-witnesses.md), [their model](witness-list-model.md), [a lost majority](lost-majority.md) |
+| Rolled-back disks and recovery | [Witnesses](coordinator-witnesses.md), [their model](witness-list-model.md), [a lost majority](lost-majority.md), [leads](leads-of-the-coordinators.md) |
 | Lists and watches | [Merging feeds](watch-merge.md), [catching up](catching-up.md), [storms](storm-pacing.md), [selector hints](selector-hints.md) |
 | Overload and faults | [Refusals](overload-refusal.md), [a lack of CPU time](cpu-shortage.md), [stalls](reported-stalls.md), [health](health-model.md) |
 | Placement | [Moves](move-protocol.md), [the balancer](balancer.md), [indivisible types](indivisible-types.md) |

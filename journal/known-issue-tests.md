@@ -7,15 +7,15 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 |---|---|
 | [N623](bugs/N623-stalled-informer-deletes-orphans.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
 | [N624](bugs/N624-stalled-pod-informer-exceeds-quota.md) | `TestKnownIssueWatchMissesWritesOfAHealthyShard` |
-| [D1](bugs/D1-downgrade-after-catalog-recovery.md) | None: only the released programs of v0.5.0 and v0.6.0 take part. |
+| [D1](bugs/D1-downgrade-after-catalog-recovery.md) | `TestKnownIssueRecoveryByV060LetsV050OpenTheFirstEpoch` |
 | [D4](bugs/D4-stale-boot-record.md) | `TestStaleBootRecordDoesNotAcceptASnapshot` |
-| [N691](bugs/N691-check-omits-replaced-witness.md) | None written. |
+| [N691](bugs/N691-check-omits-replaced-witness.md) | `TestKnownIssueRecurringListNamesAFormerPredecessor` |
 | [D9](bugs/D9-restore-by-earlier-release-lowers-revisions.md) | `TestKnownIssueRestoreByAnEarlierReleaseLowersRevisions` |
 | [D10](bugs/D10-wrong-clock-lowers-revisions.md) | `TestKnownIssueRestoreAfterOneWithAFastClockLowersRevisions` |
 | [D13](bugs/D13-unverifiable-objects.md) | `TestKnownIssueRestoreDoesNotCheckReadability` |
 | [D14](bugs/D14-disarmed-fence.md) | `TestEtcdRefusesWritesAfterAnImportAndADisarm` |
 | [D5](bugs/N131-snapshot-from-before-growth.md) | `TestSnapshotWithItsFormerClusterFilePassesTheDiskCheck` |
-| [D3](bugs/D3-original-of-an-accepted-clone.md) | None with a clone. That of D4 has the same evidence at the node's start. |
+| [D3](bugs/D3-original-of-an-accepted-clone.md) | `TestKnownIssueOriginalOfAnAcceptedClonePassesItsCheck` |
 | [D6](bugs/N1-returning-majority.md) | `TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision` |
 | [D7](bugs/J5-replaced-majority-acknowledges.md) | `TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` |
 | [D11](bugs/J2-disputed-replicas-keep-answering.md) | `TestKnownIssueAlteredRecordIsServedUntilAComparison`, `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison`, `TestKnownIssueAlteredBlockCountIsServed`, `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` |
@@ -54,7 +54,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N753](bugs/N753-safe-just-before-a-growth.md) | `TestKnownIssueGrowthToFiveVotersDependsOnOneZone` |
 | [D53](bugs/D53-status-omits-why-coordinators-wait.md) | `TestKnownIssueSixCoordinatorsWaitAfterAPowerLossAsTheSixthJoins` |
 | [N672](bugs/N672-gap-deletes-standby.md) | `TestKnownIssueStandbyNeedsItsLocationDuringAWholeLoad` |
-| [D55](bugs/D55-two-zones-rolled-back.md) | None: it is a lost majority, after which `recover catalog` is the documented step. |
+| [D55](bugs/D55-two-zones-rolled-back.md) | `TestKnownIssueSecondRollbackBeforeARebuildLeavesNoLeader` |
 | [D43](bugs/J16-throttled-gateway-keeps-clients.md) | `probeThroughPausedGateway`, in `TestPromisesHoldUnderOperatorErrors` |
 | [E26](bugs/E26-returned-gateway-stays-unused.md) | `TestKnownIssueNewLeaderForgetsTheReturnOfAGateway` |
 | [D59](bugs/N543-jumbo-frame-loss-stops-small-requests.md) | `TestKnownIssueInstantRestartsStopSmallRequestsIfAllLinksLoseJumboFrames` |
@@ -69,10 +69,11 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D77](bugs/N204-distant-destination-limits-move-rate.md), [N435](bugs/N435-moves-delay-expiry.md) | `TestKnownIssueDefaultSendBufferLimitsTheCopyRate`, `TestKnownIssueMovesDelayExpiry` |
 | [D62](bugs/D62-shard-waits-for-its-longest-log.md) | `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` |
 | [D63](bugs/N229-recovery-selects-small-disks.md) | `TestKnownIssueNewControllerSelectsSmallNodesInFormat6` |
+| [D89](bugs/D89-successor-of-three-different-logs.md) | `TestKnownIssueSuccessorOfThreeDifferentLogsNeedsSpaceForACopy` |
 | [D64](bugs/N226-added-shards-get-no-keys.md) | `TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards` |
 | [D65](bugs/D65-very-distant-follower-is-never-safe.md) | `TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne` |
-| [D33](bugs/N225-removed-shard-keeps-disk-full.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart` |
-| [N980](bugs/N980-new-shard-loses-its-founders.md) | None: it is a lost majority. `TestShardWithLostFoundersCanBeRemoved` checks the way out. |
+| [D33](bugs/N225-removed-shard-keeps-disk-full.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection` |
+| [N980](bugs/N980-new-shard-loses-its-founders.md) | `TestKnownIssueShardWithLostFoundersGetsNoLeader` |
 
 ## The other bugs of v0.6.0
 

@@ -365,3 +365,8 @@ Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resum
 - `TestDeadShardStallsOnlyItsWatches` allows the one read. `TestWatchExpiresForACompactionThatTheViewLacks` no longer forbids it. Their checks of events and expiry are unchanged.
 - `checkConcurrentReplays` and four other tests of the package wait for their creates before the same checks.
 - The expected failure `TestKnownIssueWatchMissesWritesOfAHealthyShard` writes 5 s after the crash. Directly after it, the watch now passes the dead shard by the sequencer's bounds, which is correct.
+
+## The moves of the range-delete tests
+
+`deletionTest.moveSpan` waited for a moment at which no gateway had an open request, while the clients kept sending. It now waits only for the catalog's work and for current views.
+The tests still wait for all requests before their first deletion, and their checks are unchanged.

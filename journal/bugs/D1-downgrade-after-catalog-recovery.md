@@ -12,4 +12,4 @@
   - A floor from the plan lets an old plan leave watches silent.
 - **Cost:** those coordinators cannot go back, even long after the entry. A cluster that only ran v0.5.0 needs `--min-revision`, or that release's own `recover catalog`, to continue with it.
 - **Limit:** a disk to which v0.6.0 has applied a plan has no record.
-- **Test:** `TestPreviousReleaseStartsAfterACatalogRecoveryOnlyWithAMinimumRevision`, with the real v0.5.0.
+- **Test:** `TestPreviousReleaseStartsAfterACatalogRecoveryOnlyWithAMinimumRevision`, with the real v0.5.0. `TestKnownIssueRecoveryByV060LetsV050OpenTheFirstEpoch` is the expected failure: it shows that v0.5.0 accepts such a disk, and does not compare the two floors.

@@ -5,4 +5,4 @@
 - **How it showed:** a node moved to a clone with `--accept-copied-disk`, and later started on its original beside a stale peer. Every run read stale data, and 2 of 7 lost a write.
 - **Cause:** the original [matches the boot record](../coordinator-witnesses.md) of its first machine, like the disk of any restarted process.
 - **Why no fix exists:** its volume, its record and the peer equal those of a plain restart beside a dead node, which must proceed. The operator must destroy the original.
-- **Test:** `TestStaleBootRecordDoesNotAcceptASnapshot`, the expected failure of [D4](D4-stale-boot-record.md), has the same evidence at the start. No test has the clone itself.
+- **Test:** `TestKnownIssueOriginalOfAnAcceptedClonePassesItsCheck` is the expected failure.

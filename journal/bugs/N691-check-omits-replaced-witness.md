@@ -12,4 +12,4 @@
 - **A list that recurs:** a snapshot's view can have the nodes of the current list, because a coordinator has left and is returning (1 of 2,000 seeds). The check therefore also waits while a new witness does not call the list final.
   Format 5 lacks that answer, and a view that names the predecessor of the earlier change is still believed. Either needs a snapshot that gets no newer view within the grace period of 1.5 s, besides the two rollbacks.
 - **Cost:** if a dead one of three coordinators has just been replaced, and another's machine restarts before the successor has merged, the cluster waits for an operator, as it does before the replacement.
-- **Tests:** `TestAllWitnessesAreNoQuorumWithoutAReplacedHolder`, and that model.
+- **Tests:** `TestAllWitnessesAreNoQuorumWithoutAReplacedHolder`, and that model. `TestKnownIssueRecurringListNamesAFormerPredecessor` is the expected failure, for the evidence of a list that recurs.

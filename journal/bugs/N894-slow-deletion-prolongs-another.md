@@ -7,4 +7,4 @@
 - **Fix:** none starts beside a deletion that has outlasted another of 5 s or more.
 - **Remainder:** the first slow deletion of few keys can still prolong another beyond 20 s.
 - **Why that stays:** its duration is unknown at its start. Strictly serial deletions would make one of five keys wait for minutes.
-- **Tests:** `TestKnownIssueSlowDeletionOfFewKeysProlongsAnother` is the expected failure. The fixed part has N207's test, of which 28 of 30 seeds now pass. Seeds 23 and 59 time out in its first move, before any deletion, and are not traced.
+- **Tests:** `TestKnownIssueSlowDeletionOfFewKeysProlongsAnother` is the expected failure. The fixed part has N207's test, of which 28 of 30 seeds then passed. Seeds 23 and 59 timed out in its first move, through [a mistake of the test](../leads-of-the-coordinators.md#seeds).

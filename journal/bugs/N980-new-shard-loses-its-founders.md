@@ -5,4 +5,4 @@
 - **How it showed:** a zone with two of a new shard's three founders was rolled back while the catalog's log held its creation. The shard never had a quorum.
 - **Cause:** that is a lost majority, of a shard without keys.
 - **Not built:** a removal by the controller, which would also clear the operator's rules for that shard. `kshard shard remove` deletes it.
-- **Test:** `TestShardWithLostFoundersCanBeRemoved` checks that way out.
+- **Test:** `TestShardWithLostFoundersCanBeRemoved` checks that way out. `TestKnownIssueShardWithLostFoundersGetsNoLeader` is the expected failure.

@@ -32,6 +32,6 @@
 
 By reading, these can cause an outage, but no lost write or wrong answer.
 
-- A replica with an uncommitted entry of an earlier term does not yield its space, since it may have a lost write. With three small disks, the successor may get no leader.
+- A replica with an uncommitted entry of an earlier term does not yield its space, since it may have a lost write. With three small disks, the successor may get no leader. That is now [reproduced](D89-successor-of-three-different-logs.md).
 - `omitSmallHosts` assumes that a survivor's node reuses the space of its replica, which stays with `--backup` or before format 5. See [N229](N229-recovery-selects-small-disks.md).
 - Two lost shards that were each other's only seal partner could not end a fill. That seal is [undone](J25-limits-of-format-3.md).
