@@ -196,7 +196,7 @@ func TestCompactionOfAnIdleClusterEndsNoChain(t *testing.T) {
 				_, err = source.client.Get(t.Context(), secretKey, clientv3.WithRev(lastChangeRevision))
 			}
 			if !errors.Is(err, rpctypes.ErrCompacted) {
-				return fmt.Errorf("a read of revision %d has the error %v", lastChangeRevision, err)
+				return errors.Join(fmt.Errorf("revision %d is not compacted", lastChangeRevision), err)
 			}
 			return nil
 		})
