@@ -38,7 +38,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D36, D37](bugs/D36-overload-collapses.md) | `TestKnownIssueFirstRefusalsOfAnOverloadAreLate` |
 | [D35](bugs/D35-starved-gateway-keeps-its-clients.md) | `TestKnownIssueGatewayWithShortPausesKeepsItsClients` |
 | [D38](bugs/D38-cpu-shortage-closes-connections.md) | None: it needs about 160 processes that lack CPU time. `scripts/check_cpu_shortage.py zone-return` fails. |
-| [D42](bugs/J20-restart-under-full-load.md), [N781](bugs/N781-cold-start-refuses-requests.md) | `TestKnownIssueShortOverloadOfAColdStartIsRefused` |
+| [D42](bugs/J20-restart-under-full-load.md) | `TestKnownIssueBacklogOfALongCacheLoadIsRefused` |
 | [D39](bugs/J19-overload-leaves-backlog.md) | `TestKnownIssueOverloadLeavesCallsInTheSocket` |
 | [D66](bugs/J18-flood-delays-its-own-client.md) | `TestKnownIssueFloodOfDistinctKeysRefusesOtherUsersOfItsQuota` |
 | [D28](bugs/N473-watches-on-many-gateways-exceed-storage-memory.md) | `TestKnownIssueFeedsInFormat6ExceedTheMemoryLimit` |
@@ -70,6 +70,8 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D62](bugs/D62-shard-waits-for-its-longest-log.md) | `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` |
 | [D63](bugs/N229-recovery-selects-small-disks.md) | `TestKnownIssueNewControllerSelectsSmallNodesInFormat6` |
 | [D89](bugs/D89-successor-of-three-different-logs.md) | `TestKnownIssueSuccessorOfThreeDifferentLogsNeedsSpaceForACopy` |
+| [N911](bugs/N911-elections-postpone-the-activation.md) | `TestKnownIssueElectionRestartsTheActivationDelay` |
+| [N932](bugs/N932-documents-overstate-a-damaged-standby.md) | None: the commands fail explicitly, and only their advice is wrong. |
 | [D64](bugs/N226-added-shards-get-no-keys.md) | `TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards` |
 | [D65](bugs/D65-very-distant-follower-is-never-safe.md) | `TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne` |
 | [D33](bugs/N225-removed-shard-keeps-disk-full.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection` |
