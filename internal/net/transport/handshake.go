@@ -184,6 +184,10 @@ func (c *connection) dialPeer() error {
 func (d *Driver) acceptConnections() {
 	listener := handshake.NewLimiter(cmp.Or(d.options.MaxHandshakes, defaultMaxHandshakes)).LimitListener(d.options.Listener)
 	for {
+		// A connection waits in the kernel while earlier handshakes wait for a CPU. The limiter would otherwise evict those
+		// as stalled, and their peers' next dials would add to the work.
+		d.handshakeCPUs <- struct{}{}
+		<-d.handshakeCPUs
 		tcp, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
@@ -69,4 +71,33 @@ func TestHandshakeHoldsACPUOnlyWhileItComputes(t *testing.T) {
 	}
 	client.requireEcho(t, 2)
 	require.Zero(t, client.Statistics.DisconnectCount.Load())
+}
+
+// countingListener counts the calls of Accept.
+type countingListener struct {
+	net.Listener
+	acceptCount atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	l.acceptCount.Add(1)
+	return l.Listener.Accept()
+}
+
+func TestNodeAcceptsNoConnectionWhileHandshakesWaitForACPU(t *testing.T) {
+	t.Parallel()
+	listener := &countingListener{}
+	server := startNode(t, 2, "", func(options *Options) { listener.Listener, options.Listener = options.Listener, listener })
+	require.Eventually(t, func() bool { return listener.acceptCount.Load() == 1 }, time.Minute, time.Millisecond)
+	for range cap(server.handshakeCPUs) {
+		server.handshakeCPUs <- struct{}{}
+	}
+	waiting, err := net.Dial("tcp", server.address)
+	require.NoError(t, err)
+	defer func() { _ = waiting.Close() }()
+	assert.Never(t, func() bool { return listener.acceptCount.Load() > 1 }, time.Second, 10*time.Millisecond)
+	for range cap(server.handshakeCPUs) {
+		<-server.handshakeCPUs
+	}
+	startNode(t, 1, server.address).requireEcho(t, 2)
 }
