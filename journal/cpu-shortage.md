@@ -41,7 +41,35 @@ hundredth of one while the others retry. By [the idle cost of a node](full-size-
 Forming those 162 nodes on two CPUs showed N791. The catalog was founded after about 45 s on 91f6ae7a, after 105 s with only the bound on the handshakes' CPUs, and after 35 s
 with the fix of N791. Protecting half of the slots instead took as long, but slowed the eviction of stalled connections beyond its test's limit.
 
-**Open:** a node without a cluster probes a random node in each attempt of `findClusterWithQuorum`. A slow formation thus still connects most pairs of nodes, and their joins close those connections.
+**Open, for the formation only:** a node without a cluster probes a random node in each attempt of `findClusterWithQuorum`. A slow formation thus still connects most pairs of nodes, and their joins close those connections.
+
+### A profile of the return
+
+`perf` sampled the two CPUs of `zone-return`. They had no idle time even before the fault, so that size is beyond the 70% at which no request should fail.
+
+| Share of the CPU time | While the zone is down | After its return |
+|---|---|---|
+| System calls | 34% | 28% |
+| Dials | 10% | 12% |
+| Handshakes, in both directions | Under 3% | 16% |
+| The prober's tick | 1.1% | 1.5% |
+| `findClusterWithQuorum` | None | 0.1% |
+
+The rows overlap. **The random probes are not the cause:** a restarted storage node has its cluster ID, and makes none. The logs showed [N970](bugs/N970-starved-node-evicts-its-own-handshakes.md) instead.
+
+| CPUs, and load after the return | Figure | Before the fix of N970 | After it |
+|---|---|---|---|
+| 2, 25 s | Failed handshakes | 3,455 and 1,758 | 94 and 84 |
+| | Accepted connections | 12,381 and 7,391 | 4,102 and 3,873 |
+| | Failed requests | 23,627 and 19,905 | 18,220 and 21,352 |
+| 2, 65 s | Failed handshakes | 4,308 | 69 |
+| | Failed requests | 24,251 | 689 |
+| | Last failure after the return, s | 35 to 40 | 10 to 15 |
+| 3, 25 s | Failed requests, all at the zone's loss | 8 | 4 |
+| | Slowest request, s | 5.5 | 7.7 |
+
+The builds alternated on a shared machine, and the first run was the profiled one. In a further run with the fix, the host withheld about a third of the machine's CPU time, and the generator did not finish.
+The script passes on three CPUs, and still fails on two with both builds.
 
 ## Gateways
 

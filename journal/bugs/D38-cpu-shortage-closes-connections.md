@@ -9,6 +9,6 @@
 | A dial timed out although the kernel had connected, and a handshake after 5 s. | The kernel times both. A handshake with a live kernel may take 16 s. | `TestDialAndHandshakeThatLoseTheirPacketsFail` |
 | Any number of handshakes computed at once, ahead of the loop. | At most half of the threads do. | `TestHandshakeHoldsACPUOnlyWhileItComputes` |
 
-Three further causes have their own files: [N790](N790-failed-heartbeats-cause-handshakes.md), [N791](N791-slow-handshakes-never-finish.md) and [N792](N792-failed-relay-dials-all-nodes.md).
+Four further causes have their own files: [N790](N790-failed-heartbeats-cause-handshakes.md), [N791](N791-slow-handshakes-never-finish.md), [N792](N792-failed-relay-dials-all-nodes.md) and [N970](N970-starved-node-evicts-its-own-handshakes.md).
 
 **Costs:** a connection that a proxy has lost without closing it is replaced after 16 s instead of 4. [cpu-shortage.md](../cpu-shortage.md) has the measurements.
