@@ -93,6 +93,34 @@ The three nodes share one CPU and have `--cache-size 4MiB`. Each surge lasts 60 
 
 In the later build, writes took the time of reads. The likely cause is that their window stays at 1,024, but it was not recorded.
 
+### Where the missing goodput goes
+
+These runs have the fixes of N892 and N893. Other work kept the machine busy: after the last surge, the same cluster's capacity was 21,300 requests/s instead of 31,500.
+
+| Build | Load | Goodput | Reads/s | Writes/s | Slowest refusal, s | Recovery, s |
+|---|---|---|---|---|---|---|
+| 25960d19 | Capacity | | 24,600 | 4,100 | | |
+| | 2 times for 60 s | 56% | 10,300 | 5,100 | 4.8 | Never |
+| | 4 times for 60 s | 47% | 9,000 | 4,700 | 11.4 | Never |
+| With the fixes of N781 and N970 | Capacity | | 26,900 | 4,600 | | |
+| | 2 times for 25 s | 78% | 15,700 | 7,400 | 7.4 | 5 |
+
+At two times, the first build's last failure came within 2 s of the surge's end, but its latency stayed above the limit. At four times, its watches fell 42 s behind and the generator reached its limit of open requests.
+
+| Share of the storage nodes' CPU time, in the last two rows | At the capacity | At two times |
+|---|---|---|
+| Reading cache misses | 39% | 21% |
+| Applying writes | 22% | 36% |
+| Scans | 1% | 5% |
+
+**The mix changes, and little work is wasted.** Reads and writes have separate queues, so 4% of the refusals hit writes, which are 14% of the load. Writes then run at 1.6 times their rate at the capacity, and lists,
+which are never refused, at twice. A write is applied on three replicas and costs several reads, but goodput counts both as one. The refusals at about 3 s match the longer wait of a flow of up to four requests.
+
+No fix was built. Refusing writes in proportion to reads would raise the figure, but let a flood of reads refuse the updates of leases.
+
+With syncs of 300 ms and 3,000 writes/s offered for 25 s, 25960d19 completed 46,927 writes, and the fix of N781 46,924, each within 1.5 s. With a round trip of 300 ms between storage nodes, the last
+pair of runs completed 54,232 and 54,306 of 60,000. Five earlier runs on a busier machine completed 47,700 and 60,000 on 25960d19, and 45,500 to 52,900 with that fix.
+
 ## What stood in the way of 90% with the call queue
 
 - **A refusal costs a gateway 1.6 to 2.3 µs, and an answer about 24.** Reading its sockets took 27 to 38% of the CPU at four times the capacity, and the kernel's receive alone 9%.

@@ -1,6 +1,6 @@
 # N893: an overload through many gateways makes every write time out
 
-**Found by** a model's review of the fix of [N892](N892-stall-keeps-the-window-narrow.md), on a scripted shard. No real processes ran, and no release has it. **State:** fixed.
+**Found by** a model's review of the fix of [N892](N892-stall-keeps-the-window-narrow.md), on a scripted shard. No release has it, and real processes [ran only with one gateway](../overload-refusal.md#where-the-missing-goodput-goes). **State:** fixed.
 
 - **How it showed:** 100 gateways overloaded one shard, and after 40 s every write timed out.
 - **Cause:** each gateway took the others' queue for a slow disk, and kept its window.
