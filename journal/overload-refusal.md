@@ -119,7 +119,7 @@ which are never refused, at twice. A write is applied on three replicas and cost
 No fix was built. Refusing writes in proportion to reads would raise the figure, but let a flood of reads refuse the updates of leases.
 
 With syncs of 300 ms and 3,000 writes/s offered for 25 s, 25960d19 completed 46,927 writes, and the fix of N781 46,924, each within 1.5 s. With a round trip of 300 ms between storage nodes, the last
-pair of runs completed 54,232 and 54,306 of 60,000. Five earlier runs on a busier machine completed 47,700 and 60,000 on 25960d19, and 45,500 to 52,900 with that fix.
+pair of runs completed 54,232 of 60,000 on 25960d19, and 54,306 with both fixes. Five earlier runs on a busier machine completed 47,700 and 60,000 on 25960d19, and 45,500 to 52,900 with the fix of N781.
 
 ## What stood in the way of 90% with the call queue
 
