@@ -153,6 +153,34 @@ The steady load alone, on another VM, with ffe5c548. That build lacks the gatewa
 
 The last run missed the SLO, for an unknown reason.
 
+## A replayed event, beside v0.6.0
+
+495467d5 and 55e76d5f alternated on one EPYC VM: `scripts/measure_replay.py --duration 15`. After 15 s of the reference rates on 1M objects, four watches replay 224,000 events of pods, all with the same digest.
+
+| Build | A replica's µs for an event: reading, verifying and encoding |
+|---|---|
+| 495467d5 | 6.2, 6.9, 6.4 |
+| 55e76d5f | 1.5, 1.4, 1.5 |
+
+The target of 3 µs holds for history in a leader's memory. This store is small and at rest, so its seeks are cheaper than those of a storm, where 495467d5 took 30 to 45.
+
+The first method subtracted the nodes' CPU time at rest, and gave -68 to 66 µs. A replay is paced to 33 s, in which the resting nodes used 8 to 10 CPU-seconds, and the replay itself under 0.4.
+
+## A list of 4M pods, beside v0.6.0
+
+The same builds, on another such VM and at the reference rates: `scripts/measure_load.py list --objects 4040405 --pod-fraction 0.99 --pod-shards 8 --duration 70 --run-flags='--list-at 5s'`. No run had a failed request or a violation.
+
+| Run | Build | Cores that the host withheld | List of 800 pages, s | Read p99 | Write p99 |
+|---|---|---|---|---|---|
+| 1 | Old | 0.1 | 29.6 | 44 | 106 |
+| 2 | New | **4.7** | 51.3 | 121 | 177 |
+| 3 | Old | **4.1** | None within 65 | 101 | 138 |
+| 4 | New | **4.3** | 44.4 | 82 | 113 |
+| 5 | Old | **2.2** | 48.4 | 74 | 110 |
+| 6 | New | 0.0 | 21.6 and 22.3 | 19 | 33 |
+
+The host's share varied more than the builds differ, so only runs 1 and 6 compare. The target of 10 s is missed: a page of 5,000 pods takes 27 ms, and the pages are sequential.
+
 ## What stands in the way
 
 | Target | Obstacle | Measurement | Next step |
@@ -162,4 +190,4 @@ The last run missed the SLO, for an unknown reason.
 | 8 cores | No function dominates | The kernel takes 3.0 cores, decompression 0.6 and misses of the cache 0.45 | [A larger cache](steady-savings.md#why-reads-miss-the-version-cache), and LZ4 |
 | A longest request of 100 ms | Unknown | 91, 116 and 126 ms. The worst seconds were the first, and scattered later ones. | [Pace the drains](steady-savings.md#the-stall-after-a-fill) |
 
-The lone list of 4M pods and the rate of moves were not worked on.
+The lone list of 4M pods and the rate of moves got no work of their own.
