@@ -28,6 +28,8 @@ type interruption struct {
 	isSelected func(request *ingest.Request) bool
 	// isAfterCall lets the gateway execute the call first. Otherwise a paused command's call arrives once it resumes.
 	isAfterCall, isPause bool
+	// editReply may be nil. It runs once a command that was paused after its call has resumed.
+	editReply func(reply *ingest.Reply)
 }
 
 // proxiedCommand is a subcommand whose calls pass through a proxy in the test.
@@ -131,6 +133,13 @@ func (p *proxiedCommand) forwardCall(ctx context.Context, stream grpc.ServerStre
 	}
 	if err = gateway.Invoke(ctx, method, &request, &reply); taken != nil && taken.isAfterCall {
 		p.interruptProcess(ctx, taken)
+	}
+	if err == nil && taken != nil && taken.editReply != nil {
+		var decoded ingest.Reply
+		if err = codec.Decode(reply, &decoded); err == nil {
+			taken.editReply(&decoded)
+			reply = codec.Append(nil, &decoded)
+		}
 	}
 	if err != nil {
 		return err

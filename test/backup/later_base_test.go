@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
@@ -297,6 +298,31 @@ func TestLaggingFollowerOmitsNoSegmentThatWasWrittenAgain(t *testing.T) {
 	end := log.publishSegment()
 	paused.resume()
 	standby.waitForStandby(t, end)
+	standby.requirePromotionOfIngest(t, first.ID)
+	require.Equal(t, log.state, standby.readState(t, 0))
+}
+
+// A gateway answers from its view, in which another command may have replaced the skip already. That command then ends.
+func TestSkipIsNotRecordedAtTheLimitOfItsReplacement(t *testing.T) {
+	t.Parallel()
+	log, standby := startScriptedStandby(t)
+	first, record := standby.openStandby(t)
+	replacements := make(chan cluster.Standby, 1)
+	paused := standby.startProxiedCommand(t, &interruption{
+		isAfterCall: true, isPause: true,
+		isSelected: func(request *ingest.Request) bool { return request.Standby != nil && request.Standby.IsSkipping },
+		editReply:  func(reply *ingest.Reply) { reply.Standby = new(<-replacements) },
+	}, "restore", log.location, "--follow")
+	log.putValue("in the gap", "")
+	log.startChain()
+	paused.waitForInterruption(t)
+	log.putValue("after the gap", "")
+	record.Limit, record.IsSkipping = log.publishSegment(), true
+	replacement, err := first.AdvanceStandby(t.Context(), record)
+	replacements <- replacement
+	require.NoError(t, err)
+	paused.resume()
+	standby.waitForStandby(t, record.Limit)
 	standby.requirePromotionOfIngest(t, first.ID)
 	require.Equal(t, log.state, standby.readState(t, 0))
 }

@@ -57,12 +57,17 @@ func (r *replayer) skipSegments(ctx context.Context, isResumption bool) error {
 	case end.Revision < limit.Revision:
 		return fmt.Errorf("%w: revision %d is below %d", errRolledBack, end.Revision, limit.Revision)
 	}
+	previous := r.record
 	if err := r.discardHistoryIfDue(ctx); err != nil {
 		return err
 	} else if err := r.advanceRecord(ctx, cluster.Standby{Limit: end.ArchivePosition, IsSkipping: true}); err != nil {
 		return fmt.Errorf("%w: %w", errSkipFailed, err)
 	} else if !r.record.IsSkipping || r.record.RevertRevision != 0 {
 		return fmt.Errorf("%w: the standby is at revision %d", errSkipFailed, r.record.Stored.Revision)
+	} else if laterLimit := r.record.Limit; laterLimit.Sequence != end.Sequence {
+		// The reply is from the gateway's view, which may have later commands. The skip to laterLimit has not failed.
+		r.record = previous
+		return fmt.Errorf("%w: another command has begun a skip to revision %d", errSkipFailed, laterLimit.Revision)
 	}
 	s := &skip{replayer: r, end: end, startRevision: max(r.record.SkipRevision, r.record.Stored.Revision)}
 	if err := s.storeState(ctx, file); err != nil {
