@@ -359,7 +359,7 @@ A model that wrote neither found them as strict as before, and the deleted tests
 - `TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain` required a new ingest, as evidence that the segment was not stored under the former limit.
   It now reads the shards to show that, and then requires the exact state without a new ingest.
 
-Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resumed watch waits for a sequencer read. These tests had required or assumed that it does not. No other model has checked them yet.
+Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resumed watch waits for a sequencer read. These tests had required or assumed that it does not.
 
 - `TestWatchOfOldClusterExpiresOnGatewayWithoutCoordinators` still requires that the open watch expires without the coordinators. The new watch is requested meanwhile, and must expire once they are back.
 - `TestDeadShardStallsOnlyItsWatches` allows the one read. `TestWatchExpiresForACompactionThatTheViewLacks` no longer forbids it. Their checks of events and expiry are unchanged.
@@ -370,3 +370,18 @@ Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resum
 
 `deletionTest.moveSpan` waited for a moment at which no gateway had an open request, while the clients kept sending. It now waits only for the catalog's work and for current views.
 The tests still wait for all requests before their first deletion, and their checks are unchanged.
+
+## The check of the last two sections
+
+[A model that wrote none of them](protocol-review-19.md) read every test that changed from 25960d19 to eca6d0c0. None needed a repair.
+
+| Test | Verdict |
+|---|---|
+| The two tests of skips | As strict. Each refusal that N672 removes has a successor, and the follower's test now also compares the promoted state. |
+| `TestWatchOfOldClusterExpiresOnGatewayWithoutCoordinators` | As strict for the open watch. The new watch no longer expires without the coordinators, which is the cost of D12. |
+| The other watch tests of D12 | The two removed assertions forbade the read that P6 needs. A create still may not wait for a dead shard. All checks of events, expiry and memory remain. |
+| `TestKnownIssueWatchMissesWritesOfAHealthyShard` | Justified. Without the 5 s, the watch gets exactly the one write. With them, the issue shows as before. |
+| `moveSpan` | As strict. `recordReplicatedRevisions` waits for all requests after the first moves, and the later moves run without the workload. |
+| The alert test of a stopped backup | Stricter: the alert must fire at 10:15 instead of 15:00, and not at 9:45. |
+| The expected failures of N524, N781 and D33's restart | Each became a plain test of the promise. That of N781 now reports a cache load, and overloads for 6 s instead of 4. |
+| The others | They only gained assertions, or pass the same values through a changed helper. |
