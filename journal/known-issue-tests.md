@@ -25,6 +25,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [E8](bugs/E8-restore-time-too-early-after-a-pause.md) | `TestKnownIssueTimeBetweenDistantMarksSelectsAnEarlyState` |
 | [N666](bugs/N666-merged-range-deletes-hide-past-states.md) | `TestKnownIssueMergedIntervalsHideAStateBetweenDeletions` |
 | [D17](bugs/N5-upgrade-from-v0.1.0-diverges.md) | `TestImportStoresTheCountPagesOfTheFirstRelease` |
+| [D12](bugs/N524-created-header-precedes-write.md) | `TestKnownIssueCreatedHeaderOfAResumedWatchPrecedesAWrite` |
 | [D15](bugs/D15-read-inside-a-range-delete.md) | `TestKnownIssueRevisionInsideARangeDeletionHasPartOfItsKeys` |
 | [D19](bugs/J13-needless-expiry-and-late-compaction.md) | `TestWatchOfAnAbsentKeyExpiresForItsNamespace`, `TestWatchOfAnEmptyNamespaceExpiresForAFoldedWatermark` |
 | [D20](bugs/N481-import-moves-remove-restart-gaps.md) | `TestImportKeepsHistoryAtRevisionsThatBothClustersIssued`, `TestImportKeepsHistoryAtSkippedRevisionsAfterItsMoves` |
@@ -85,7 +86,6 @@ These of D1 to D77 have no line in the README.
 |---|---|---|
 | [D2](bugs/D2-forgotten-witness-overrides.md) | Fixed | `TestAttestationUsesTheOverridesOfThePreviousRelease` |
 | [D8](bugs/D8-no-end-marker.md) | Fixed | `TestReplayReportsACleanStopAndPendingChanges` |
-| [D12](bugs/N524-created-header-precedes-write.md) | Fixed | `TestCreatedHeaderOfAResumedWatchFollowsAnAcknowledgedWrite` |
 | [D22](bugs/D22-any-client-starts-an-erasure.md) | Fixed | `TestErasedValuesLeaveAllFiles` |
 | [D23](bugs/N23-incomplete-handshakes-exceed-memory.md) | Fixed | `TestIncompleteHandshakesKeepOutNoClient` |
 | [D26](bugs/D26-node-permissions-outlast-a-shard.md) | Fixed | `TestFailedOrStalledWatchGrantsNothing` |

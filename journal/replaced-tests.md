@@ -359,7 +359,8 @@ A model that wrote neither found them as strict as before, and the deleted tests
 - `TestFollowerStoresNothingAboveTheLimitOfASegmentThatWasWrittenAgain` required a new ingest, as evidence that the segment was not stored under the former limit.
   It now reads the shards to show that, and then requires the exact state without a new ingest.
 
-Since [D12](bugs/N524-created-header-precedes-write.md), the creation of a resumed watch waits for a sequencer read. These tests had required or assumed that it does not.
+With the fix of [D12](bugs/N524-created-header-precedes-write.md), the creation of a resumed watch waited for a sequencer read. These tests had required or assumed that it does not.
+That fix [was reverted](bugs/N1000-resumed-watches-wait-in-series.md), and they have their former text again. Only `TestHintIsIgnoredBeforeFormatVersion6` still waits for its create, as N910 requires.
 
 - `TestWatchOfOldClusterExpiresOnGatewayWithoutCoordinators` still requires that the open watch expires without the coordinators. The new watch is requested meanwhile, and must expire once they are back.
 - `TestDeadShardStallsOnlyItsWatches` allows the one read. `TestWatchExpiresForACompactionThatTheViewLacks` no longer forbids it. Their checks of events and expiry are unchanged.

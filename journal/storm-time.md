@@ -153,6 +153,20 @@ The steady load alone, on another VM, with ffe5c548. That build lacks the gatewa
 
 The last run missed the SLO, for an unknown reason.
 
+25960d19 and 738661f9 alternated on a third: `scripts/measure_load.py steady storm --duration 30 --storm-timeout 130`. The latter has the fixes of N781 and N970, and that of D12, which was later reverted.
+No run had a failed request or a violation.
+
+| Run | Build | The VM's wait for its host, CPU-seconds | Steady cores | p99 of reads, writes and watchers | Longest request | Last watch of the storm, s | Read p50; p99 meanwhile | Write p50; p99 |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Before | 58 | 12.3 | 19, 34, 37 | 73 | 96 | 25; 110 | 54; 240 |
+| 2 | After | 2 | 11.7 | 14, 31, 32 | 92 | 56 | 17; 54 | 37; 97 |
+| 3 | Before | 1 | 10.2 | 12, 41, 43 | 117 | 40 | 12; 40 | 27; 73 |
+| 4 | After | 55 | 11.1 | 18, 35, 36 | 124 | 52 | 14; 71 | 32; 110 |
+| 5 | Before | 57 | 11.1 | 17, **422, 428** | **666** | 79 | 21; 96 | 46; 160 |
+| 6 | After | **164** | 11.4 | **208, 287, 315** | **1,121** | 73 | 19; 310 | 41; 370 |
+
+The same build's storm took 40 to 96 s, so these runs cannot separate the builds. Run 6 lost 2.0 cores to its host. Run 5 lost only 0.1 during the steady load, and its stall in seconds 5 to 7 is unexplained.
+
 ## A replayed event, beside v0.6.0
 
 495467d5 and 55e76d5f alternated on one EPYC VM: `scripts/measure_replay.py --duration 15`. After 15 s of the reference rates on 1M objects, four watches replay 224,000 events of pods, all with the same digest.

@@ -39,7 +39,6 @@ func TestKnownIssueWatchMissesWritesOfAHealthyShard(t *testing.T) {
 	for _, voter := range c.components.View.GetState().FindShard(shardCount).ListVoters() {
 		c.nodes[voter.GetNode()].Crash()
 	}
-	c.RunFor(5 * time.Second) // Until the feed has lost its subscription, the sequencer's bounds can advance it.
 	c.write(getNamespaceSpan(1).Start+"key", wire.MutationPut)
 	c.RunFor(timeout)
 	var violation error

@@ -94,15 +94,11 @@ func TestWatchOfOldClusterExpiresOnGatewayWithoutCoordinators(t *testing.T) {
 	require.Zero(t, startSubcommand(t, cluster.Endpoints[:1], "restore", path).WaitForExit(t))
 	putValue(t, client, getPodKey(0), "new")
 	putValue(t, client, eventKey, "new")
-	resumeCoordinators := pauseCoordinators(t, cluster, status)
+	pauseCoordinators(t, cluster, status)
 	cluster.ResumeNode(t, gatewayID)
 
-	// The creation of a watch waits for the coordinators.
-	newWatches := make(chan clientv3.WatchChan, 1)
-	go func() { newWatches <- staleClient.Watch(ctx, eventKey, clientv3.WithRev(oldRevision)) }()
+	requireExpiry(t, staleClient.Watch(ctx, eventKey, clientv3.WithRev(oldRevision)))
 	requireExpiry(t, openWatch)
-	resumeCoordinators()
-	requireExpiry(t, <-newWatches)
 }
 
 // The gateway is paused with lists in flight, which reach the shards after the copy has started.

@@ -30,7 +30,6 @@ func TestTopicThatLeavesItsIdleStateDuringMaintenanceLeavesItsSpan(t *testing.T)
 	resumed := m.openClient()
 	m.readDelay = 100 * time.Millisecond
 	resumed.create(Request{Span: typeSpan, Hint: newNodeHint(0), StartRevision: m.revision})
-	resumed.waitForCreates()
 	w := resumed.stream.watchers[0]
 	require.True(t, w.topic.isIndexedReplay())
 	m.gateway.Run(func() { w.state, w.pace.timer = statePaced, m.hub.loop.RunAfter(time.Hour, w.resume) })

@@ -215,7 +215,6 @@ func TestBurstOfResumedWatchesGetsALimitedNumberOfIndexedReplays(t *testing.T) {
 	for node := range 10 * maxIndexedReplayRate {
 		c.create(Request{Span: typeSpan, Hint: newNodeHint(node), StartRevision: 2})
 	}
-	c.waitForCreates()
 	require.Len(t, m.hub.topicsBySpan[typeSpan], 1)
 	require.InDelta(t, maxIndexedReplayRate, len(m.hub.topics), 2)
 	m.RunFor(10 * time.Second)

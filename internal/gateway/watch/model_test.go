@@ -369,11 +369,6 @@ func (c *client) create(request Request) *clientWatch {
 	return w
 }
 
-// waitForCreates returns at the last created response.
-func (c *client) waitForCreates() {
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return len(c.creating) == 0 }))
-}
-
 func (c *client) requestProgress() { c.gateway.Run(c.stream.RequestProgress) }
 
 func (c *client) checkResponse(response etcdwire.WatchResponse) {

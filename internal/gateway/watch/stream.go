@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"time"
@@ -66,7 +67,7 @@ type Stream struct {
 	watchersByID map[int64]*watcher
 	nextWatchID  int64
 	// commands holds the client's requests from the oldest unfinished one. Clients match create
-	// responses by order, so a create, which awaits the sequencer, delays the requests after it.
+	// responses by order, so a create that awaits the sequencer delays the requests after it.
 	commands    []command
 	createFetch sequencer.RevisionFetch
 	// freshRevision is from a sequencer read that started after the first freshCount of createCount creates had arrived.
@@ -92,26 +93,29 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 }
 
 // Create starts a watch. Its first response has IsCreated, and also IsCanceled and a CancelReason
-// if the request is refused. It has the result of a fresh sequencer read, and depends on no shard. Expiry is a later response.
+// if the request is refused. That response depends on no shard. Expiry is a later response.
 func (s *Stream) Create(request Request) {
 	// No revision reaches the bound, and later sums cannot overflow.
 	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
 	s.createCount++
-	number, knownRevision := s.createCount, s.hub.revisions.GetKnownRevision()
+	number := s.createCount
 	start := func(headerRevision domain.Revision) {
-		s.startWatcher(request, knownRevision, headerRevision)
+		s.startWatcher(request, headerRevision)
 		s.finishRequest(true)
 	}
 	s.runInOrder(command{run: func() {
-		if number <= s.freshCount {
+		switch createCount := s.createCount; {
+		// A hint needs format 6, which a starting gateway knows only after the read.
+		case request.StartRevision != 0 && (request.Hint == nil || s.hub.loop.IsVersionActive(codec.Version6)):
+			start(s.hub.revisions.GetKnownRevision())
+		case number <= s.freshCount:
 			start(s.freshRevision)
-			return
+		default:
+			s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
+				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, sequencer.RevisionFetch{}
+				start(revision)
+			})
 		}
-		createCount := s.createCount
-		s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
-			s.freshRevision, s.freshCount, s.createFetch = revision, createCount, sequencer.RevisionFetch{}
-			start(revision)
-		})
 	}})
 }
 
@@ -206,8 +210,7 @@ func (s *Stream) findRefusalReason(request Request) string {
 	return ""
 }
 
-// startWatcher treats only the changes through creationRevision as history: a start just after a list needs no replay.
-func (s *Stream) startWatcher(request Request, creationRevision, headerRevision domain.Revision) {
+func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	if !s.hub.loop.IsVersionActive(codec.Version6) {
 		request.Hint = nil
 	}
@@ -227,15 +230,13 @@ func (s *Stream) startWatcher(request Request, creationRevision, headerRevision 
 	response.WatchID = request.ID
 	s.send(response, controlResponseBytes)
 
-	h := s.hub
-	if request.StartRevision == 0 {
-		request.StartRevision, creationRevision = headerRevision+1, headerRevision
-	}
+	h, isResumed := s.hub, request.StartRevision != 0
+	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
 	var t *topic
 	var isPass bool
 	switch position := request.StartRevision - 1; {
-	case position >= creationRevision:
-		t = h.admission.openStartTopic(request.Span, position, creationRevision)
+	case position >= headerRevision:
+		t = h.admission.openStartTopic(request.Span, position, headerRevision)
 	case request.Hint != nil:
 		t, isPass = h.openHintedReplay(request.Span, position, request.Hint)
 	default:
@@ -245,7 +246,7 @@ func (s *Stream) startWatcher(request Request, creationRevision, headerRevision 
 	w := &watcher{
 		Request: request, stream: s, streamIndex: len(s.watchers), filter: newHintFilter(request.Hint), hasJoinedPass: isPass,
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
-		compactRevision: h.state.CompactRevision, creationRevision: creationRevision, pace: t.newPace(request.StartRevision),
+		compactRevision: h.state.CompactRevision, creationRevision: headerRevision, pace: t.newPace(request.StartRevision),
 	}
 	w.joinTopic(t)
 	s.watchers = append(s.watchers, w)
@@ -257,10 +258,10 @@ func (s *Stream) startWatcher(request Request, creationRevision, headerRevision 
 	w.owner = s.findOwner(request)
 	s.hub.watchMemory.addUsage(w.owner, request.getCost())
 	w.startPeriodicProgress()
-	if w.checkHistoryFloor(); !isEnded(w) {
-		w.confirmStart(headerRevision)
+	if isResumed {
+		w.fetchCompaction()
 	}
-	if !isEnded(w) {
+	if w.checkHistoryFloor(); !isEnded(w) {
 		w.resume()
 	}
 }

@@ -258,7 +258,6 @@ func (m *model) checkConcurrentReplays(revisions []domain.Revision) (violation e
 	for _, revision := range slices.Backward(revisions) {
 		c.create(Request{Span: span, StartRevision: revision})
 	}
-	c.waitForCreates()
 	m.RunFor(time.Millisecond)
 	attached := listAttachedTopics(m.hub.topicsBySpan[span])
 	require.Greater(m.t, len(attached[0].sources), includedSourceCount)

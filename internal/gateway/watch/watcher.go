@@ -234,15 +234,20 @@ func (w *watcher) selectEvents(start int) (events []*etcdwire.Event, size int64,
 	return log.Events[start:end], log.GetOffset(end) - log.GetOffset(start), end
 }
 
-// confirmStart takes the result of a fresh sequencer read. It raises compactRevision to that of any Compact
-// call which the gateway has missed, and expires a watch that is ahead of currentRevision.
-func (w *watcher) confirmStart(currentRevision domain.Revision) {
-	w.isFetchingCompaction, w.compactRevision = false, max(w.compactRevision, w.stream.hub.revisions.GetCompactRevision())
-	if w.isAheadOfHistory(currentRevision) {
-		w.expireReplacedHistory()
-	} else if w.state == stateAwaitingCompaction {
-		w.resume()
-	}
+// fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.
+// It expires a watch that is ahead of the fetched revision.
+func (w *watcher) fetchCompaction() {
+	h := w.stream.hub
+	w.compactionFetch.Cancel()
+	w.isFetchingCompaction = true
+	w.compactionFetch = h.fetcher.FetchRevision(func(currentRevision domain.Revision) {
+		w.isFetchingCompaction, w.compactRevision = false, max(w.compactRevision, h.revisions.GetCompactRevision())
+		if w.isAheadOfHistory(currentRevision) {
+			w.expireReplacedHistory()
+		} else if w.state == stateAwaitingCompaction {
+			w.resume()
+		}
+	})
 }
 
 // handleCompaction reacts to a source of the topic that cannot read the history above after.
@@ -276,8 +281,7 @@ func (w *watcher) handleIngest() {
 	if w.getPosition() >= w.StartRevision {
 		w.expireReplacedHistory()
 	} else if w.checkHistoryFloor(); !isEnded(w) {
-		w.compactionFetch.Cancel()
-		w.isFetchingCompaction, w.compactionFetch = true, w.stream.hub.fetcher.FetchRevision(w.confirmStart)
+		w.fetchCompaction()
 	}
 }
 

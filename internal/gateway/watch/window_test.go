@@ -40,7 +40,6 @@ func TestAllWatchesOfAnOverloadedStreamTakeTurns(t *testing.T) {
 		c.create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
 	}
 	quiet := c.create(Request{Span: getNamespaceSpan(1), StartRevision: 1})
-	c.waitForCreates()
 	for range 4 {
 		m.put(1)
 		var previousCounts []int
