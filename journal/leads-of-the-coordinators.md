@@ -20,7 +20,7 @@ These suspicions came from reading, or from one run. None of them turned out to 
 | 23 and 59 of the range-delete tests | A mistake of the test. Its moves waited until no gateway had an open request, beside clients that never pause and 3% of delayed messages. Seed 23 never started a move. [Both pass](replaced-tests.md#the-moves-of-the-range-delete-tests) without that condition. |
 | 1012366 on 25960d19: a write stalls for 10 s under lasting link faults | No answer was wrong, and the shard served throughout. One gateway's round trip rose to 0.4 s while about 20 writes were queued there. The drawn backlog of 16 bytes allows one open write, so they took a round trip each, in order. Production has 4 MiB. The simulation exempts a slow core from that backlog, but did not exempt this gateway. It is not changed, so such a seed can recur. |
 | Those of D41 and D54 | They had been [traced](rare-seed-failures.md#twenty-failures-of-liveness), and were not replayed again. |
-| 5 of 30 seeds of `TestRangeDeletionSucceedsOverSlowLinks`; 2 of 17 before that change | The controller aborts the deletion after 7 s, with no key deleted. Since [D44](bugs/range-delete-on-a-slow-gateway.md), a gateway 1.2 s away has no time for a repeated call. In one trace a fence was repeated after 5.3 s. In another, the allocation began 3.8 s after the fences, for a reason that was not traced. The three default seeds pass, but any shift of their traces may change that. |
+| 5 of 30 seeds of `TestRangeDeletionSucceedsOverSlowLinks`; 2 of 17 before that change | A regression, and partly fixed: [N1020](bugs/N1020-distant-gateway-fails-range-deletes.md). |
 
 The simulated network reports a refused message at once, whereas a real node closes the connection 200 ms later and the next messages share the new one.
 A simulated cluster with a round trip of 0.4 s from its start therefore did not form: its coordinators' refused queries failed each probe. Three real ones did.

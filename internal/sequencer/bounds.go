@@ -90,15 +90,17 @@ func (c *Client) RaiseAllBounds(bound domain.Revision, done func()) {
 }
 
 // AllocateBarrier allocates one revision as for a write to all keys. No read at or above it is answered by a
-// replica that lacks an entry which was committed before the call.
+// replica that lacks an entry which was committed before the call. The caller holds fences under a timeout, so
+// neither step waits for the shared allocation or for a relay, which would add up to two round trips.
 func (c *Client) AllocateBarrier(done func(domain.Revision)) {
-	c.Allocate(0, func(current Range) {
+	raiseBounds := func(current Range) {
 		if failpoint.IsEnabled("range-deletion-raises-no-bound") {
 			current.Last = 0
 		}
 		barrier := waiter{count: 1, done: func(result Range) { done(result.Last) }}
 		c.startAllocation(&allocation{floor: current.Last, minBound: current.Last, count: 1, waiters: []waiter{barrier}})
-	})
+	}
+	c.startAllocation(&allocation{floor: c.knownRevision, waiters: []waiter{{done: raiseBounds}}})
 }
 
 // advanceToBound moves the store past the first counter of a restarted member. That is the member's bound

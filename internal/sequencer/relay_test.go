@@ -101,3 +101,27 @@ func TestClientBehindARelayTakesItsTickFromTheLoadOfAllClients(t *testing.T) {
 	}
 	require.Equal(t, 2*quiet.Loop.Tuning.Tick.BusyInterval, quiet.Loop.GetTickInterval(), "the load exceeds MinSkippingRate")
 }
+
+// The client is too distant for its relay's timeout, and another allocation is under way.
+func TestBarrierOfADistantClientTakesTwoRoundTrips(t *testing.T) {
+	const clientID, roundTrip = 12, 1200 * time.Millisecond
+	c := newTestCluster(t, 1, 3)
+	c.enableRelays()
+	c.startMembers(1, 2, 3)
+	node := c.startNode(clientID, 0)
+	previous, _ := c.allocateRevisions(c.startNode(13, 0), 1)
+	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+		if from == clientID || to == clientID {
+			return roundTrip / 2
+		}
+		return 0
+	}
+	node.Run(func() { node.client.Allocate(0, func(Range) {}) })
+	c.RunFor(roundTrip / 4)
+	var barrier domain.Revision
+	startTime := c.GetTime()
+	node.Run(func() { node.client.AllocateBarrier(func(revision domain.Revision) { barrier = revision }) })
+	c.waitUntil(func() bool { return barrier != 0 })
+	require.Greater(t, barrier, previous)
+	require.Less(t, c.GetTime()-startTime, 2*roundTrip+roundTrip/10)
+}

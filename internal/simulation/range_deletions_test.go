@@ -397,6 +397,23 @@ func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
 	})
 }
 
+// The gateway repeats the fence after four round trips, which leaves less than two for the decision.
+func TestKnownIssueLostMessageAbortsARangeDeletionOverSlowLinks(t *testing.T) {
+	expectLossyFailure(t, 1, rangedelete.ErrAborted.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
+		d := startDeletionTest(w, task)
+		defer d.delayLinks(d.getGateway(0))()
+		filter, hasDropped := d.world.Filter, false
+		d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+			if request, isStep := message.(*wire.DeletionRequest); isStep && request.Step == wire.DeletionFence && !hasDropped {
+				hasDropped = true
+				return false
+			}
+			return filter(from, to, message)
+		}
+		return d.deleteRange()
+	})
+}
+
 // countDuringDeletions counts span four times, while each gateway repeats deletions of one of deletedKeys that take deletionDuration.
 func (d *deletionTest) countDuringDeletions(span keyspace.Span, deletionDuration time.Duration, deletedKeys ...string) (violation error) {
 	filter, commitTimes, isStopped := d.world.Filter, map[uint64]time.Duration{}, false

@@ -13,6 +13,6 @@ so a write waited behind the others for 17 s. With a slow core, the gateways now
   three round trips cannot fit, the controller aborts at once. The wait for a stalled shard also follows the controller's round trip.
 - **Result:** on real processes, a gateway 0.5 s from all nodes was paused during its deletion. A put through another gateway waited 13.0 s before and 7.0 s after (one run each). Without
   the pause it waited 2.0 s in both. At 1.2 s the gateway had withdrawn, and took no call.
-- **Cost:** a gateway whose round trip exceeds 2.3 s, in an otherwise fast cluster, deletes no range. The call fails with no key deleted.
+- **Cost:** a distant gateway in an otherwise fast cluster [can miss the limit](N1020-distant-gateway-fails-range-deletes.md). Above a round trip of 2.3 s, the controller aborts at once. The call fails with no key deleted.
 - **Not built:** the controller could fence and commit by itself. A call whose start has an unknown outcome could then no longer say that it has deleted nothing, and the result would need a new record.
 - **Test:** `TestRangeDeletionOfADistantGatewayDelaysOthersOnlyBriefly` fails without the fix.
