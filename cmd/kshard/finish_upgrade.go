@@ -19,7 +19,7 @@ func newFinishUpgradeCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Activate the newest format version, once every node runs a release that supports it. After that,
 no node can return to an earlier release. Without this command, the cluster does the same after all
 nodes have run the new release for %v, unless one was started with --max-format-version.
-An election of the catalog, or a node that does not answer, restarts that time.`, controller.DefaultActivationDelay),
+An election of the catalog restarts that time, and a node that does not answer pauses it.`, controller.DefaultActivationDelay),
 		Example: "  kshard finish-upgrade --endpoints 127.0.0.1:2379",
 		Args:    cobra.NoArgs,
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -25,18 +26,19 @@ type versionController struct {
 
 // activateVersionAfterDelay activates a later format version once every node has accepted it throughout
 // Options.ActivationDelay. The delay is only the operator's time to go back; catalogstate.ActivateVersion is the check.
+// A probe that a node misses does not count toward the delay, and an answer with an older version restarts the delay.
 func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 	c.activateMinVersion(task)
 	var pendingVersion codec.Version
 	for successCount := 0; c.View.GetState().GetFormatVersion() < codec.MaxVersion; task.Sleep(c.activationDelay / activationProbeCount) {
 		command := c.PrepareActivation(task)
-		if command.Version != pendingVersion {
+		_, _, err := catalogstate.ApplyCommand(c.View.GetState(), command)
+		hasOlderNode := slices.ContainsFunc(command.Nodes, func(stated catalogstate.NodeVersion) bool { return stated.MaxVersion < pendingVersion })
+		if hasOlderNode || (err == nil && command.Version != pendingVersion) {
 			pendingVersion, successCount = command.Version, 0
 		}
-		_, _, err := catalogstate.ApplyCommand(c.View.GetState(), command)
 		switch {
 		case err != nil:
-			successCount = 0
 		case successCount < activationProbeCount:
 			successCount++
 		case c.TryCommand(task, command):
