@@ -62,11 +62,12 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D60](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestGatewaysStayReadyWhileMostNodesAreDown` |
 | [D57](bugs/N562-distant-followers-keep-stalled-leader.md) | `TestKnownIssueDistantFollowersKeepAStalledLeaderInFormat6` |
 | [N894](bugs/N894-slow-deletion-prolongs-another.md) | `TestKnownIssueSlowDeletionOfFewKeysProlongsAnother` |
+| [N1020](bugs/N1020-distant-gateway-fails-range-deletes.md) | `TestKnownIssueLostMessageAbortsARangeDeletionOverSlowLinks` |
 | [N831](bugs/N831-resumed-watches-stall-during-splits.md) | `TestKnownIssueLargeEventsOfManyPartsAreReadRepeatedly` |
 | [N800](bugs/N800-slow-shard-holds-the-start-queue.md) | `TestKnownIssueListsOfASlightlySlowShardDelayThoseOfAnotherShard` |
 | [D32](bugs/J23-follower-fills-and-snapshot-repeats.md) | `TestKnownIssueSnapshotOfASlowFollowerRepeats` |
 | [D31](bugs/D31-altered-value-stops-index-builds.md) | `TestKnownIssueAlteredValueStopsABackfillInFormat6` |
-| [N922](bugs/N922-kms-outage-fails-new-secrets.md) | None: it needs a KMS plugin and two API servers. |
+| [N922](bugs/N922-kms-outage-fails-new-secrets.md) | `TestKnownIssueKMSOutageFailsSecretsOfANewSeed` |
 | [D77](bugs/N204-distant-destination-limits-move-rate.md), [N435](bugs/N435-moves-delay-expiry.md) | `TestKnownIssueDefaultSendBufferLimitsTheCopyRate`, `TestKnownIssueMovesDelayExpiry` |
 | [D62](bugs/D62-shard-waits-for-its-longest-log.md) | `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` |
 | [D63](bugs/N229-recovery-selects-small-disks.md) | `TestKnownIssueNewControllerSelectsSmallNodesInFormat6` |
@@ -91,7 +92,7 @@ These of D1 to D77 have no line in the README.
 | [D26](bugs/D26-node-permissions-outlast-a-shard.md) | Fixed | `TestFailedOrStalledWatchGrantsNothing` |
 | [D29](bugs/N217-uncharged-connection-state.md) | Fixed | `TestPartialFramesNeverExceedTheirLimit` |
 | [D40](bugs/seed-303799-puts-expire-in-a-small-backlog.md) | Fixed | `TestClosedLoopWritersAreServedInOrder` |
-| [D44](bugs/range-delete-on-a-slow-gateway.md) | Fixed | `TestRangeDeletionOfADistantGatewayDelaysOthersOnlyBriefly` |
+| [D44](bugs/range-delete-on-a-slow-gateway.md) | Fixed, at the cost of N1020 | `TestRangeDeletionOfADistantGatewayDelaysOthersOnlyBriefly` |
 | [D45](bugs/N207-parallel-range-deletes-starve-lists.md) | Fixed, apart from N894 | `TestRangeDeletionsOfSeveralTypesStarveNoList` |
 | [D46](bugs/N542-firewall-stalls-open-bulk-links.md) | Fixed | `TestBulkMessagesUseTheOtherLinkAfterAStalledConnection` |
 | [D47](bugs/N471-unwatched-move-stalls-widened-feed.md) | Fixed | `TestGapOfAWidenedFeedDelaysNoEvent` |
