@@ -171,6 +171,15 @@ func TestGapLeadsToANewBaseThatAStandbyLoads(t *testing.T) {
 
 func TestCompactionOfAnIdleClusterEndsNoChain(t *testing.T) {
 	t.Parallel()
+	for name, endsWithDeletion := range map[string]bool{"put": false, "deletion": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCompactionEndsNoChain(t, endsWithDeletion)
+		})
+	}
+}
+
+func checkCompactionEndsNoChain(t *testing.T, endsWithDeletion bool) {
 	source, location := startSingleNode(t, 2), filepath.Join(t.TempDir(), "archive")
 	runBackup := func(expected string, whileRunning func()) string {
 		process := source.startSubcommand(t, "backup", location, "--continuous")
@@ -184,6 +193,12 @@ func TestCompactionOfAnIdleClusterEndsNoChain(t *testing.T) {
 	runBackup("saved a base", func() {
 		source.putValue(t, secretKey, "replaced")
 		lastChangeRevision = source.putValue(t, secretKey, "last")
+		if endsWithDeletion {
+			source.putValue(t, secretKey+"-live", "live")
+			response, err := source.client.Delete(t.Context(), secretKey)
+			require.NoError(t, err)
+			lastChangeRevision = response.Header.Revision
+		}
 	})
 	// The restart skips revisions, which the second run adds to the log, and then no longer holds.
 	source.Restart(t)

@@ -75,7 +75,9 @@ type Header struct {
 	Retention     time.Duration `json:"retention,omitempty" since:"7"`
 	// The remaining fields only help the next writer. The byte counts are those of the last base, and of the changes since.
 	// LastChange is the last one of the chain through this segment. Without a Key, it only states that none follows its Revision.
-	LastChange     ChangeID  `json:"last_change,omitzero" since:"7"`
+	LastChange ChangeID `json:"last_change,omitzero" since:"7"`
+	// LiveVersion is a recent put that is still the version of its key at Through, or zero. No compaction removes it.
+	LiveVersion    ChangeID  `json:"live_version,omitzero" since:"7"`
 	WriteTime      time.Time `json:"write_time"`
 	BaseByteCount  int64     `json:"base_byte_count"`
 	AddedByteCount int64     `json:"added_byte_count"`

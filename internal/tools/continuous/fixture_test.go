@@ -51,7 +51,7 @@ type fakeCluster struct {
 	samplerPause sync.RWMutex
 
 	mutex sync.Mutex
-	// changes are puts of distinct keys.
+	// changes have at most one put of each key, and its deletion.
 	changes []domain.KeyValue
 	hidden  []wire.HiddenInterval
 	// compactRevision hides the changes below it from ingest.ReadChanges.
@@ -135,6 +135,12 @@ func (c *fakeCluster) answerGateway(request ingest.Request) *ingest.Reply {
 				reply.KeyValues = append(reply.KeyValues, change)
 			}
 		}
+		if request.Operation == ingest.ReadPage {
+			read := slices.Clone(reply.KeyValues)
+			reply.KeyValues = slices.DeleteFunc(reply.KeyValues, func(version domain.KeyValue) bool {
+				return slices.ContainsFunc(read, func(change domain.KeyValue) bool { return change.Key == version.Key && !change.IsLive() })
+			})
+		}
 		// As in a shard, a span without a compacted change has no gap, unless it is an absent key.
 		isAbsentKey := request.Span == keyspace.NewKeySpan(request.Span.Start) && len(reply.KeyValues) == 0
 		hasCompactedChange := slices.ContainsFunc(reply.KeyValues, func(change domain.KeyValue) bool { return change.ModRevision < c.compactRevision })
@@ -171,6 +177,13 @@ func (c *fakeCluster) addChange(revision domain.Revision, lease int64, remaining
 	key := fmt.Sprintf("key-%09d", revision)
 	c.changes = append(c.changes, domain.KeyValue{
 		Key: key, Value: payload.EncodeWithChecksum(key, []byte("value")), CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease, Deadline: remainingTTL,
+	})
+}
+
+// deleteKey deletes the key of changes[index].
+func (c *fakeCluster) deleteKey(index int) domain.Revision {
+	return c.edit(func(revision domain.Revision) {
+		c.changes = append(c.changes, domain.KeyValue{Key: c.changes[index].Key, ModRevision: revision})
 	})
 }
 

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/tools/archive"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 	"github.com/rovana-cloud/kshard/internal/tools/encryption"
 	"github.com/rovana-cloud/kshard/internal/tools/export"
+	"github.com/rovana-cloud/kshard/internal/tools/paging"
 )
 
 const (
@@ -172,5 +174,10 @@ func (m *maintainer) writeBase(ctx context.Context, last archive.Header) error {
 	manifest := backup.Manifest{
 		ClusterID: last.ClusterID, KeyPrefix: c.State.KeyPrefix, Revision: last.Through, Ceiling: last.Ceiling, StartTime: last.GetLastMark().Time, Indexes: last.Indexes,
 	}
-	return m.Archive.WriteBase(ctx, last.Sequence, manifest, export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate))
+	var newest archive.ChangeID
+	defer m.progress.update(func() { m.progress.baseVersion, m.progress.baseStartSequence = newest, last.StartSequence })
+	pages := export.ReadSnapshot(ctx, c, manifest, manifest.StartTime, m.MaxBaseByteRate)
+	return m.Archive.WriteBase(ctx, last.Sequence, manifest, paging.ObservePages(pages, func(page []domain.KeyValue) {
+		newest = identifyNewestVersion(page, newest)
+	}))
 }

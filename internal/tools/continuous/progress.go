@@ -34,6 +34,9 @@ type progress struct {
 	isCheckRequested              bool
 	// retainedSince is as in archive.Header.
 	retainedSince time.Time
+	// baseVersion is the newest version that the last base has read. That base belongs to the chain of baseStartSequence.
+	baseVersion       archive.ChangeID
+	baseStartSequence uint64
 }
 
 func newProgress(last archive.Header, retention time.Duration) *progress {
@@ -84,6 +87,17 @@ func (p *progress) completeHeader(segment *archive.Segment) {
 		p.addedByteCount += byteCount
 		segment.BaseByteCount, segment.AddedByteCount, segment.RetainedSince = p.baseByteCount, p.addedByteCount, p.retainedSince
 	})
+}
+
+// getLiveVersion returns the LiveVersion of header, which no base may follow. A chain without a change takes it from its base.
+func (p *progress) getLiveVersion(header archive.Header) archive.ChangeID {
+	version := header.LiveVersion
+	p.update(func() {
+		if len(header.LastChange.Key) == 0 && header.StartSequence == p.baseStartSequence && p.baseVersion.Revision > version.Revision {
+			version = p.baseVersion
+		}
+	})
+	return version
 }
 
 // setRetainedSince keeps an earlier promise, so that a lost base stays evident.

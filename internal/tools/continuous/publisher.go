@@ -67,7 +67,8 @@ func (s *session) startChain(ctx context.Context) error {
 func (s *session) publishStop(ctx context.Context) error {
 	last := s.last
 	prepared, err := s.prepareSegment(last, &archive.Segment{Header: archive.Header{
-		After: last.Through, Through: last.Through, Marks: []archive.Mark{last.GetLastMark()}, Hidden: last.Hidden, LastChange: last.LastChange, IsStopped: true,
+		After: last.Through, Through: last.Through, Marks: []archive.Mark{last.GetLastMark()}, Hidden: last.Hidden, IsStopped: true,
+		LastChange: last.LastChange, LiveVersion: s.progress.getLiveVersion(last.Header),
 	}})
 	if err == nil {
 		err = s.publishSegment(ctx, prepared)
@@ -114,7 +115,7 @@ func (s *session) followChanges(ctx context.Context) (err error) {
 	return cmp.Or(err, encodeErr, readErr)
 }
 
-// collectSegments sends the segments after previous, with only their changes, revisions and marks.
+// collectSegments sends the segments after previous, with only the fields that follow from previous, the changes and the marks.
 func (s *session) collectSegments(ctx context.Context, previous archive.Header, output chan<- *archive.Segment) error {
 	changes := &collector{read: s.cluster.ReadChanges, segmentBytes: archive.TargetSegmentBytes, maxPageCount: maxReadCount, taken: previous.Through, merged: previous.Through}
 	previous.LastChange.Revision = cmp.Or(previous.LastChange.Revision, previous.Through)
@@ -123,6 +124,7 @@ func (s *session) collectSegments(ctx context.Context, previous archive.Header, 
 		if err != nil || !isOpen {
 			return err
 		}
+		previous.LiveVersion = s.progress.getLiveVersion(previous)
 		segment, err := changes.collectSegment(ctx, s.sampler.getState().Routing, target.Revision)
 		if err == nil {
 			err = s.checkHistory(ctx, previous, target)
@@ -130,9 +132,13 @@ func (s *session) collectSegments(ctx context.Context, previous archive.Header, 
 		if err == nil {
 			segment.LastChange, err = identifyLastChange(segment.Changes, previous.LastChange)
 		}
+		if err == nil {
+			segment.LiveVersion, err = identifyLiveVersion(segment.Changes, previous.LiveVersion)
+		}
 		if err != nil {
 			return err
 		}
+		segment.StartSequence = previous.StartSequence
 		segment.Marks = slices.Concat([]archive.Mark{previous.GetLastMark()}, s.sampler.takeMarks(previous.Through, segment.Through))
 		limitDeadlines(segment.Changes, append(slices.Clone(segment.Marks), target))
 		if segment.Through == previous.Through {

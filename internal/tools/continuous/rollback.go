@@ -21,7 +21,7 @@ import (
 var errRolledBack = errors.New("the cluster was rolled back")
 
 // errUnconfirmedHistory ends a chain for which checkHistory cannot exclude a rollback.
-var errUnconfirmedHistory = errors.New("a rollback of the cluster cannot be excluded without its history")
+var errUnconfirmedHistory = errors.New("a rollback of the cluster cannot be excluded")
 
 // identifyLastChange returns previous if changes is empty.
 func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (archive.ChangeID, error) {
@@ -31,6 +31,35 @@ func identifyLastChange(changes []domain.KeyValue, previous archive.ChangeID) (a
 	last := slices.Clone(changes[len(changes)-1:])
 	err := paging.DecodeValues(last)
 	return archive.ChangeID{Key: []byte(last[0].Key), Revision: last[0].ModRevision, Checksum: crc32.ChecksumIEEE(last[0].Value)}, err
+}
+
+// identifyLiveVersion returns the newest put of changes that they do not delete, or else previous unless they delete that.
+func identifyLiveVersion(changes []domain.KeyValue, previous archive.ChangeID) (archive.ChangeID, error) {
+	deletedKeys := map[string]bool{}
+	for index := len(changes) - 1; index >= 0; index-- {
+		if change := &changes[index]; !change.IsLive() {
+			deletedKeys[change.Key] = true
+		} else if !deletedKeys[change.Key] {
+			return identifyLastChange(changes[:index+1], previous)
+		}
+	}
+	if deletedKeys[string(previous.Key)] {
+		return archive.ChangeID{}, nil
+	}
+	return previous, nil
+}
+
+// identifyNewestVersion returns previous unless page has a version with a higher revision.
+func identifyNewestVersion(page []domain.KeyValue, previous archive.ChangeID) archive.ChangeID {
+	if len(page) == 0 {
+		return previous
+	}
+	newest := slices.MaxFunc(page, func(a, b domain.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+	// The base itself reports a damaged value.
+	if version, err := identifyLastChange([]domain.KeyValue{newest}, previous); err == nil && version.Revision > previous.Revision {
+		return version
+	}
+	return previous
 }
 
 // checkHistory follows the read of the changes from previous to target. It fails if they may belong to another history than previous.
@@ -44,35 +73,55 @@ func (s *session) checkHistory(ctx context.Context, previous archive.Header, tar
 		err = s.checkEmptyInterval(ctx, previous)
 	}
 	if errors.Is(err, clusterclient.ErrHistoryGap) {
-		return fmt.Errorf("%w from revision %d on, which is compacted", errUnconfirmedHistory, previous.LastChange.Revision)
+		return fmt.Errorf("%w: it confirms no saved state at revision %d", errUnconfirmedHistory, previous.Through)
 	}
 	return err
 }
 
-// checkLastChange fails unless the cluster has the LastChange of previous.
+// checkLastChange fails unless the cluster has the LastChange of previous. If there is none, or it has left no version, it checks the LiveVersion.
 func (s *session) checkLastChange(ctx context.Context, previous archive.Header) error {
 	expected := previous.LastChange
 	if len(expected.Key) == 0 {
-		return nil
+		return s.checkLiveVersion(ctx, previous)
 	}
-	span := keyspace.NewKeySpan(string(expected.Key))
-	page, err := s.cluster.ReadChanges(ctx, span, expected.Revision-1, expected.Revision, minPageBytes)
+	page, err := s.cluster.ReadChanges(ctx, keyspace.NewKeySpan(string(expected.Key)), expected.Revision-1, expected.Revision, minPageBytes)
 	if errors.Is(err, clusterclient.ErrHistoryGap) {
 		// The backup holds no history below its last segment, but a put outlasts the compaction of its change.
-		page.Changes, err = s.readLiveVersion(ctx, span, max(previous.Through, s.sampler.getState().CompactRevision))
+		if page.Changes, err = s.readLiveVersion(ctx, expected.Key, previous.Through); errors.Is(err, clusterclient.ErrHistoryGap) {
+			return s.checkLiveVersion(ctx, previous)
+		}
 	}
 	if err != nil {
 		return err
 	}
-	actual, err := identifyLastChange(page.Changes, archive.ChangeID{})
+	return compareLastChange(page.Changes, expected)
+}
+
+// checkLiveVersion fails unless the cluster has the LiveVersion of previous. It refuses reads inside a range deletion.
+func (s *session) checkLiveVersion(ctx context.Context, previous archive.Header) error {
+	if len(previous.LiveVersion.Key) == 0 || !previous.IsRestorable() {
+		return nil
+	}
+	versions, err := s.readLiveVersion(ctx, previous.LiveVersion.Key, previous.Through)
+	if err != nil {
+		return err
+	}
+	return compareLastChange(versions, previous.LiveVersion)
+}
+
+// compareLastChange returns errRolledBack unless changes end with expected.
+func compareLastChange(changes []domain.KeyValue, expected archive.ChangeID) error {
+	actual, err := identifyLastChange(changes, archive.ChangeID{})
 	if err == nil && (actual.Revision != expected.Revision || actual.Checksum != expected.Checksum) {
 		return fmt.Errorf("%w: it no longer has the saved change of key %.100q at revision %d", errRolledBack, expected.Key, expected.Revision)
 	}
 	return err
 }
 
-// readLiveVersion returns clusterclient.ErrHistoryGap if the key of span is absent at revision, or the cluster refuses the read.
-func (s *session) readLiveVersion(ctx context.Context, span keyspace.Span, revision domain.Revision) ([]domain.KeyValue, error) {
+// readLiveVersion reads at through, or at a higher compaction revision.
+// It returns clusterclient.ErrHistoryGap if key is absent, or the cluster refuses the read.
+func (s *session) readLiveVersion(ctx context.Context, key []byte, through domain.Revision) ([]domain.KeyValue, error) {
+	span, revision := keyspace.NewKeySpan(string(key)), max(through, s.sampler.getState().CompactRevision)
 	reply, err := s.cluster.CallGateway(ctx, ingest.Request{Operation: ingest.ReadPage, ID: s.cluster.State.ClusterID, Span: span, Revision: revision})
 	if len(reply.KeyValues) > 0 || errors.Is(err, admin.ErrUnavailable) || ctx.Err() != nil {
 		return reply.KeyValues, cmp.Or(err, context.Cause(ctx))
