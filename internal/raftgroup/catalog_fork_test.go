@@ -132,7 +132,11 @@ func TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection(t *testing.T) {
 	knownissue.ExpectFailure(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isPeerDrained: true, hasMissedTerm: true}), "has kept")
 }
 
-type shardRemoval struct{ isPeerDrained, hasMissedTerm, isRestarted bool }
+func TestKnownIssueReplicaOfARemovedShardStaysAfterACrash(t *testing.T) {
+	knownissue.ExpectFailure(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isPeerDrained: true, hasCrashed: true}), "has kept")
+}
+
+type shardRemoval struct{ isPeerDrained, hasMissedTerm, hasCrashed, isRestarted bool }
 
 // checkLaggingReplicaIsDeleted removes the shard of a replica that has missed the entry that passed the keys on.
 func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
@@ -149,6 +153,10 @@ func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
 		leader, _ = c.waitForLeader(peers)
 	}
 	c.commitEntry(leader, []byte("release"))
+	if removal.hasCrashed {
+		lagging.Crash()
+		c.restartNodes(lagging)
+	}
 	for _, node := range append([]*testNode{lagging}, peers...) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
 		c.waitUntil("the replica is deleted", func() bool { return len(node.getStore().ListReplicas()) == 0 })
