@@ -15,6 +15,8 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D13](bugs/D13-unverifiable-objects.md) | `TestKnownIssueRestoreDoesNotCheckReadability` |
 | [D14](bugs/D14-disarmed-fence.md) | `TestEtcdRefusesWritesAfterAnImportAndADisarm` |
 | [D5](bugs/N131-snapshot-from-before-growth.md) | `TestSnapshotWithItsFormerClusterFilePassesTheDiskCheck` |
+| [N1011](bugs/N1011-rollback-below-a-base.md) | `TestKnownIssueRollbackOfADeletionBelowTheBaseIsMissed` |
+| [N1014](bugs/N1014-skip-repeats-a-revision.md) | `TestKnownIssueSkipGivesTwoObjectsOneRevision` |
 | [D3](bugs/D3-original-of-an-accepted-clone.md) | `TestKnownIssueOriginalOfAnAcceptedClonePassesItsCheck` |
 | [D6](bugs/N1-returning-majority.md) | `TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision` |
 | [D7](bugs/J5-replaced-majority-acknowledges.md) | `TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` |
@@ -55,6 +57,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N753](bugs/N753-safe-just-before-a-growth.md) | `TestKnownIssueGrowthToFiveVotersDependsOnOneZone` |
 | [D53](bugs/D53-status-omits-why-coordinators-wait.md) | `TestKnownIssueSixCoordinatorsWaitAfterAPowerLossAsTheSixthJoins` |
 | [N672](bugs/N672-gap-deletes-standby.md) | `TestKnownIssueStandbyNeedsItsLocationDuringAWholeLoad` |
+| [N1012](bugs/N1012-standby-of-an-idle-source-reloads.md) | `TestKnownIssueStandbyOfAnIdleSourceLoadsEverything` |
 | [D55](bugs/D55-two-zones-rolled-back.md) | `TestKnownIssueSecondRollbackBeforeARebuildLeavesNoLeader` |
 | [D43](bugs/J16-throttled-gateway-keeps-clients.md) | `probeThroughPausedGateway`, in `TestPromisesHoldUnderOperatorErrors` |
 | [E26](bugs/E26-returned-gateway-stays-unused.md) | `TestKnownIssueNewLeaderForgetsTheReturnOfAGateway` |
@@ -77,6 +80,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D64](bugs/N226-added-shards-get-no-keys.md) | `TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards` |
 | [D65](bugs/D65-very-distant-follower-is-never-safe.md) | `TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne` |
 | [D33](bugs/N225-removed-shard-keeps-disk-full.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection` |
+| [N1013](bugs/N1013-killed-node-keeps-a-removed-shard.md) | `TestKnownIssueReplicaOfARemovedShardStaysAfterACrash` |
 | [N980](bugs/N980-new-shard-loses-its-founders.md) | `TestKnownIssueShardWithLostFoundersGetsNoLeader` |
 
 ## The other bugs of v0.6.0

@@ -8,7 +8,7 @@
   and deletes it if one of them had its whole log, and the same last leader (N282).
 - **Rejected by reasoning:** trusting a catalog state in which the shard owned no keys. That is what a forked catalog shows too.
 - **Cost:** one record and one message in format 5.
-- **Limits:** the database stays for the operator if the node has missed an election, or restarts before an answer in format 6 or earlier. `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection` is the expected failure.
+- **Limits:** the database stays for the operator if the node has missed an election, [was killed](N1013-killed-node-keeps-a-removed-shard.md), or restarts before an answer in format 6 or earlier. `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElection` is the expected failure.
   Without a common last leader, nothing tells a missed election from [a fork](N282-drain-query-deletes-forked-replica.md), and the deleted replicas no longer have their logs.
 - **Restarts (D33):** from format 7, the open queries are a record of the log, and each start continues them. `TestRestartedNodeDeletesTheReplicaOfARemovedShardOnlyIfAPeerWasDrained` covers that; its first case was the expected failure.
 - **Status:** from format 5, each heartbeat names such directories, and status prints them. As a problem they would block scripts that wait for an empty list, and as an alarm

@@ -1,6 +1,6 @@
 # N641: a continuous backup continues its chain after the whole cluster was rolled back
 
-**Found by** a model tester, at d7491697. **State:** fixed.
+**Found by** a model tester, at d7491697. **State:** fixed, except for the cases of [N1011](N1011-rollback-below-a-base.md).
 
 - **How it showed** (`backup-continues-across-cluster-rollback.py`):
   1. Run a continuous backup and a standby. Stop the cluster, copy every data directory, and start it.
@@ -16,7 +16,7 @@
   The cluster may also have overtaken the archive by the time that the backup reconnects, so a comparison of revisions is not a complete check.
 - **Fix:** each segment names the last saved change. After it has read the next changes, the writer checks that the cluster's revision is not lower, and that the cluster
   still has that change with that value. Otherwise it starts a new chain.
-  If that change is compacted, the writer reads the version that it has left. If there is none, or a later interval without saved changes is compacted, it starts a new chain too.
-- **Cost:** one more call for each segment, and two while the last change is compacted. A cluster whose last change is a compacted delete gets one needless gap and base. See also [N714](N714-backup-misses-the-rollback-of-an-idle-cluster.md).
+  If that change is compacted, the writer reads the version that it has left. If there is none, it confirms [a recent live version](N1010-compacted-delete-ends-a-chain.md). If that fails, or a later interval without saved changes is compacted, it starts a new chain too.
+- **Cost:** one more call for each segment, and two while the last change is compacted. See also [N714](N714-backup-misses-the-rollback-of-an-idle-cluster.md).
 - **Rejected:** holding the history from the last change on. An erasure on an idle cluster would wait for that hold.
 - **Tests:** `TestRollbackOfTheClusterStartsANewChain`, `TestCompactionHidesNoRollback` (continuous), `TestCompactionOfAnIdleClusterEndsNoChain` (test/backup).

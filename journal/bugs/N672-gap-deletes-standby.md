@@ -16,6 +16,7 @@
   | The source was rolled back, and has not passed the standby's revision | A shard stores no version below its complete revision. |
   | The location has lost over 600 segments, or the standby's catalog was recovered | The catalog orders skips by their segment numbers. |
   | The standby's disks cannot hold both versions | It could not revert either. |
+  | A partly stored segment is lost, and the source has been idle since ([N1012](N1012-standby-of-an-idle-source-reloads.md)) | No revision is left for the differences. |
   | `LOCATION --promote` fails to skip, or follows a promotion that has fixed the limit | It cannot wait, and only a new ingest fences a paused promotion. |
 
 - **Rejected:** a wait until the source's revisions have passed the standby's. That may take as long as the lost history, and the standby would lack every write meanwhile.
