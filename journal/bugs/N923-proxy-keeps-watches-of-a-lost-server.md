@@ -5,5 +5,5 @@
 - **How it showed:** one of two servers was paused, or its packets were dropped. kube-controller-manager kept its lease, and a new Deployment had no ReplicaSet after 100 s.
 - **Cause:** HAProxy marked the server down, but kept its watches, and answered the clients' pings itself.
 - **Fix:** `on-marked-down shutdown-sessions` in `deploy/route-watches.haproxy.cfg`. With it, the tester's Deployment got its ReplicaSet at once.
-- **Cost:** a server whose `/readyz` fails three times loses its open requests too, as in a long shutdown or without the coordinators. If that hits all servers, informers may list again.
+- **Regression:** the first version of the fix also ended the watches of servers that answered with a failure: [N1001](N1001-proxy-ends-watches-in-a-store-outage.md).
 - **Test:** `TestRoutedWatchesOfOneTypeShareAServer` pauses a server.

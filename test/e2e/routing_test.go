@@ -13,6 +13,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/discovery"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
@@ -21,8 +22,9 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
 
-func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
-	controlPlane := kube.NewControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{}).Endpoints)
+// startRoutedServers starts two API servers behind the sample HAProxy, and returns the configuration of its clients.
+func startRoutedServers(t *testing.T, cluster *harness.Cluster) ([]*kube.APIServer, *harness.Process, *rest.Config) {
+	controlPlane := kube.NewControlPlane(t, cluster.Endpoints)
 	controlPlane.Version = kube.KshardAPIServer
 	servers := []*kube.APIServer{controlPlane.StartAPIServer(t), controlPlane.StartAPIServer(t)}
 	address, config := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)), rest.CopyConfig(servers[0].Config)
@@ -31,14 +33,20 @@ func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
 		"FIRST_SERVER="+strings.TrimPrefix(servers[0].Config.Host, "https://"), "SECOND_SERVER="+strings.TrimPrefix(servers[1].Config.Host, "https://"),
 		harness.FindProgram(t, "haproxy"), "-f", filepath.Join(harness.GetRepositoryRoot(t), "deploy", "route-watches.haproxy.cfg"))
 	config.Host = "https://" + address
+	ctx, pods := harness.NewContext(t), kubernetes.NewForConfigOrDie(config).CoreV1().Pods("")
+	proxy.WaitUntil(t, "the proxy serves", func() error {
+		_, err := pods.List(ctx, metav1.ListOptions{})
+		return err
+	})
+	return servers, proxy, config
+}
+
+func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
+	servers, _, config := startRoutedServers(t, harness.StartCluster(t, harness.ClusterOptions{}))
 	ctx, client := harness.NewContext(t), dynamic.NewForConfigOrDie(config)
 	getResource := func(name string) dynamic.NamespaceableResourceInterface {
 		return client.Resource(schema.GroupVersionResource{Version: "v1", Resource: name})
 	}
-	proxy.WaitUntil(t, "the proxy serves", func() error {
-		_, err := getResource("pods").List(ctx, metav1.ListOptions{})
-		return err
-	})
 
 	// The servers themselves watch none of these types.
 	serverIndexes := map[string]int{}
@@ -77,5 +85,37 @@ func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
 		return err
 	})
 	pod := createPod(t, servers[1-serverIndexes["pods"]], newPod("default", "example", nil))
+	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
+}
+
+func TestRoutedWatchesContinueAfterAStoreOutage(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.ClusterOptions{})
+	servers, proxy, config := startRoutedServers(t, cluster)
+	ctx, pods := harness.NewContext(t), kubernetes.NewForConfigOrDie(config).CoreV1().Pods("default")
+	watcher, err := pods.Watch(ctx, metav1.ListOptions{})
+	require.NoError(t, err)
+	pod := createPod(t, servers[0], newPod("default", "before", nil))
+	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
+
+	coordinators := cluster.GetStatus(t).GetNodesWithRole(harness.RoleCoordinator)
+	for _, node := range coordinators {
+		cluster.PauseNode(t, node.ID)
+	}
+	for _, backend := range []string{"watches", "requests"} {
+		proxy.WaitUntil(t, "no server of backend "+backend+" is ready", func() error {
+			if expected := fmt.Sprintf("backend '%s' has no server available", backend); !strings.Contains(proxy.ReadLog(t), expected) {
+				return fmt.Errorf("the log lacks %q", expected)
+			}
+			return nil
+		})
+	}
+	_, err = discovery.NewDiscoveryClientForConfigOrDie(config).ServerVersion()
+	require.NoError(t, err, "the proxy must forward requests while no server is ready")
+	for _, node := range coordinators {
+		cluster.ResumeNode(t, node.ID)
+	}
+
+	servers[0].WaitUntilReady(t)
+	pod = createPod(t, servers[0], newPod("default", "after", nil))
 	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
 }
