@@ -51,6 +51,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [D30](bugs/D30-fast-replay-grows-memory.md) | `TestKnownIssueReplayOutrunsASlowDecoder` |
 | [N736](bugs/N736-reading-clients-are-aborted.md) | `TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther` |
 | [N921](bugs/N921-hung-webhook-holds-seats.md) | `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats` |
+| [N1002](bugs/N1002-slow-webhook-blocks-other-types.md) | `TestKnownIssueSlowWebhookBlocksOtherTypes` |
 | [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | `TestKnownIssueStalledShardHoldsAllWritesInFormat6` |
 | [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |

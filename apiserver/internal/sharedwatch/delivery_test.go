@@ -3,6 +3,7 @@ package sharedwatch
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -374,8 +375,9 @@ func TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther(t *testing.T) {
 	})
 }
 
-// hungWebhook converts custom resources, and hangs from call number firstHungCall.
+// hungWebhook converts custom resources in callDuration each, and hangs from call number firstHungCall.
 type hungWebhook struct {
+	callDuration  time.Duration
 	callCount     atomic.Int64
 	firstHungCall int64
 	ended         <-chan struct{}
@@ -385,22 +387,31 @@ func (d *hungWebhook) Decode(data []byte, defaults *schema.GroupVersionKind, int
 	if d.callCount.Add(1) >= d.firstHungCall {
 		<-d.ended
 	}
+	select {
+	case <-time.After(d.callDuration):
+	case <-d.ended:
+	}
 	return unstructured.UnstructuredJSONScheme.Decode(data, defaults, into)
 }
 
 // startWatchesOfHungType returns clientCount clients of a type of its own, which shares budget.
 func startWatchesOfHungType(t *testing.T, budget *memorybudget.Budget, name string, clientCount int, firstHungCall int64) []*fakeClient {
+	hub := newConvertingHub(t, budget, name, 2*probeKeyLimit, &hungWebhook{firstHungCall: firstHungCall, ended: t.Context().Done()})
+	return startClients(t, hub, newSnapshotRequest(t, ""), clientCount, 0)
+}
+
+func newConvertingHub(t *testing.T, budget *memorybudget.Budget, name string, objectCount int, webhook *hungWebhook) *Hub {
 	hub, source := newTestHub(t, nil)
-	for index := range 2 * probeKeyLimit {
+	for index := range objectCount {
 		source.writePod(t, strconv.Itoa(index), "a", 0)
 		source.events[index].Kv.Value = []byte(`{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"x"}}`)
 	}
 	hub.budget, hub.objectType.Resource.Resource = budget, name
-	hub.objectType.Codec = &hungWebhook{firstHungCall: firstHungCall, ended: t.Context().Done()}
+	hub.objectType.Codec = webhook
 	hub.objectType.NewObject = func() runtime.Object {
 		return &unstructured.Unstructured{Object: map[string]any{"apiVersion": "example.com/v2", "kind": "Widget"}}
 	}
-	return startClients(t, hub, newSnapshotRequest(t, ""), clientCount, 0)
+	return hub
 }
 
 func TestHungWebhookBlocksNoOtherType(t *testing.T) {
@@ -443,5 +454,29 @@ func TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats(t *testing.T) {
 			violation = fmt.Errorf("%d watchers keep their seats", count)
 		}
 		knownissue.ExpectFailure(t, violation, "keep their seats")
+	})
+}
+
+func TestKnownIssueSlowWebhookBlocksOtherTypes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, source := newTestHub(t, nil)
+		for index := range 2 * probeKeyLimit {
+			source.writePod(t, strconv.Itoa(index), "a", 0)
+		}
+		webhook := &hungWebhook{callDuration: 2 * time.Second, firstHungCall: math.MaxInt64, ended: t.Context().Done()}
+		for index := range testBudgetBytes / (bulkBufferBytes + maxSmallGroupBytes) {
+			startClients(t, newConvertingHub(t, hub.budget, fmt.Sprint("type", index), 2000, webhook), newSnapshotRequest(t, ""), 1, 0)
+		}
+		time.Sleep(2 * webhook.callDuration)
+
+		healthy := startClients(t, hub, newSnapshotRequest(t, ""), 1, 0)[0]
+		time.Sleep(time.Minute)
+		var violation error
+		if !healthy.isSynced.Load() {
+			violation = fmt.Errorf("the watch-list of another type has %d events after one minute", healthy.eventCount.Load())
+		}
+		time.Sleep(2 * time.Hour)
+		require.True(t, healthy.isSynced.Load())
+		knownissue.ExpectFailure(t, violation, "another type has 0 events")
 	})
 }
