@@ -56,6 +56,8 @@ type fakeCluster struct {
 	hidden  []wire.HiddenInterval
 	// compactRevision hides the changes below it from ingest.ReadChanges.
 	compactRevision domain.Revision
+	// state answers a read of the revision that names a lower version. It may be nil.
+	state *cluster.State
 }
 
 type bytesCodec struct{}
@@ -126,6 +128,10 @@ func (c *fakeCluster) answerGateway(request ingest.Request) *ingest.Reply {
 	defer c.mutex.Unlock()
 	reply := &ingest.Reply{Revision: c.getRevision()}
 	switch request.Operation {
+	case ingest.ReadRevision:
+		if c.state != nil && c.state.Version > request.CatalogVersion {
+			reply.State = c.state
+		}
 	case ingest.Describe:
 		reply.State = &cluster.State{ClusterID: 1, FormatVersion: codec.Version6, Routing: keyspace.Table{{Shard: 1}}}
 	case ingest.ReadChanges, ingest.ReadPage:

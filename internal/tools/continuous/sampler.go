@@ -115,11 +115,11 @@ func (s *sampler) addMark(ctx context.Context, isStopping bool) error {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	var pastMarks []archive.Mark
-	mark, err := s.readMark(ctx)
+	mark, err := s.readMark(ctx, s.getState())
 	if err == nil && s.lastMark.Revision > 0 && mark.Time.Sub(s.lastMark.Time) > maxMarkDistance {
 		// The pause may have been between the revision and the time of mark.
 		pastMarks = s.findPastMarks(ctx)
-		mark, err = s.readMark(ctx)
+		mark, err = s.readMark(ctx, s.getState())
 	}
 	if err != nil {
 		return err
@@ -137,19 +137,21 @@ func (s *sampler) addMark(ctx context.Context, isStopping bool) error {
 	return nil
 }
 
-// restartMarks returns a new mark, and discards all earlier ones.
+// restartMarks returns a new mark, and discards all earlier ones. It reads the state again, because a rollback lowers its version.
 func (s *sampler) restartMarks(ctx context.Context) (archive.Mark, error) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	mark, err := s.readMark(ctx)
+	outdated := *s.getState()
+	outdated.Version = 0
+	mark, err := s.readMark(ctx, &outdated)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.marks, s.lastMark = nil, mark
 	return mark, err
 }
 
-func (s *sampler) readMark(ctx context.Context) (archive.Mark, error) {
-	revision, state, err := s.cluster.ReadRevision(ctx, s.getState())
+func (s *sampler) readMark(ctx context.Context, known *cluster.State) (archive.Mark, error) {
+	revision, state, err := s.cluster.ReadRevision(ctx, known)
 	if err != nil {
 		return archive.Mark{}, err
 	}

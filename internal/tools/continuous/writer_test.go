@@ -13,7 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/leaseid"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -303,4 +306,27 @@ func TestVerifierReachesARestorableSegmentThatIsNotTheLast(t *testing.T) {
 	})
 	require.NoError(t, v.verifySegments(t.Context(), p))
 	require.Equal(t, head.Sequence, v.point.Sequence)
+}
+
+func TestNewChainReadsTheRolledBackCatalog(t *testing.T) {
+	t.Parallel()
+	source := startFakeCluster(t)
+	original := &cluster.State{Version: 5, ClusterID: 1, FormatVersion: codec.Version6, Routing: keyspace.Table{{Shard: 1}}}
+	indexed := *original
+	indexed.Version, indexed.Indexes.Added = 10, []domain.Index{{Prefix: "/registry/pods/", IsLabel: true, Name: "app"}}
+	source.edit(func(domain.Revision) { source.state = &indexed })
+	archived, _ := createArchive(t)
+	writer := source.startWriter(archived)
+	writer.waitForMessage(savedMessage, 1)
+	waitForRevision(t, archived, source.putKey())
+	_, head, err := archived.FindHead(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, indexed.Indexes, head.Indexes)
+
+	source.edit(func(domain.Revision) { source.changes, source.state = nil, original })
+	source.putKey()
+	writer.stopCleanly()
+	_, head, err = archived.FindHead(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, head.Indexes.Added)
 }
