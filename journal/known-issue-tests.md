@@ -52,6 +52,7 @@ Each line of [the README's known issues](../README.md#known-issues), in its orde
 | [N736](bugs/N736-reading-clients-are-aborted.md) | `TestKnownIssueSlowReadersOfLargeObjectsWaitForEachOther` |
 | [N921](bugs/N921-hung-webhook-holds-seats.md) | `TestKnownIssueWatchersBehindAHungConversionKeepTheirSeats` |
 | [N1002](bugs/N1002-slow-webhook-blocks-other-types.md) | `TestKnownIssueSlowWebhookBlocksOtherTypes` |
+| [N1051](bugs/N1051-proxy-keeps-watches-without-the-store.md) | `TestKnownIssueRoutedWatchStaysOnAServerWithoutTheStore` |
 | [D56](bugs/N544-busy-replies-hide-stalled-shard.md) | `TestKnownIssueStalledShardHoldsAllWritesInFormat6` |
 | [D51](bugs/D51-dead-shard-refuses-admissions.md) | None: P5 allows the refusal, and `TestSharedServerDeniesWithoutStore` requires it. |
 | [D52](bugs/J28-outages-that-reach-healthy-nodes.md) | `TestHealthyShardServesAfterANeededCoordinatorRestarts`, `TestTwoOfThreeNodesServeAfterAPowerLoss` |

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -18,15 +19,23 @@ import (
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
 
 // startRoutedServers starts two API servers behind the sample HAProxy, and returns the configuration of its clients.
-func startRoutedServers(t *testing.T, cluster *harness.Cluster) ([]*kube.APIServer, *harness.Process, *rest.Config) {
+// With hasOwnGateways, each server uses only the gateway of its index.
+func startRoutedServers(t *testing.T, cluster *harness.Cluster, hasOwnGateways bool) ([]*kube.APIServer, *harness.Process, *rest.Config) {
 	controlPlane := kube.NewControlPlane(t, cluster.Endpoints)
 	controlPlane.Version = kube.KshardAPIServer
 	servers := []*kube.APIServer{controlPlane.StartAPIServer(t), controlPlane.StartAPIServer(t)}
+	if hasOwnGateways {
+		for index, server := range servers {
+			server.SetStoreEndpoints(cluster.Endpoints[index])
+			server.Restart(t)
+		}
+	}
 	address, config := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)), rest.CopyConfig(servers[0].Config)
 	proxy := harness.StartProcess(t, filepath.Join(t.TempDir(), "haproxy.log"), "env",
 		"LISTEN_ADDRESS="+address, "SERVING_PEM="+controlPlane.WriteServingPEM(t), "API_CA="+config.CAFile,
@@ -42,7 +51,7 @@ func startRoutedServers(t *testing.T, cluster *harness.Cluster) ([]*kube.APIServ
 }
 
 func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
-	servers, _, config := startRoutedServers(t, harness.StartCluster(t, harness.ClusterOptions{}))
+	servers, _, config := startRoutedServers(t, harness.StartCluster(t, harness.ClusterOptions{}), false)
 	ctx, client := harness.NewContext(t), dynamic.NewForConfigOrDie(config)
 	getResource := func(name string) dynamic.NamespaceableResourceInterface {
 		return client.Resource(schema.GroupVersionResource{Version: "v1", Resource: name})
@@ -90,7 +99,7 @@ func TestRoutedWatchesOfOneTypeShareAServer(t *testing.T) {
 
 func TestRoutedWatchesContinueAfterAStoreOutage(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.ClusterOptions{})
-	servers, proxy, config := startRoutedServers(t, cluster)
+	servers, proxy, config := startRoutedServers(t, cluster, false)
 	ctx, pods := harness.NewContext(t), kubernetes.NewForConfigOrDie(config).CoreV1().Pods("default")
 	watcher, err := pods.Watch(ctx, metav1.ListOptions{})
 	require.NoError(t, err)
@@ -118,4 +127,27 @@ func TestRoutedWatchesContinueAfterAStoreOutage(t *testing.T) {
 	servers[0].WaitUntilReady(t)
 	pod = createPod(t, servers[0], newPod("default", "after", nil))
 	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
+}
+
+func TestKnownIssueRoutedWatchStaysOnAServerWithoutTheStore(t *testing.T) {
+	const maxStall = 10 * time.Second
+	cluster := harness.StartCluster(t, harness.ClusterOptions{GatewayCount: 2})
+	gateways := cluster.GetStatus(t).GetNodesWithRole(harness.RoleGateway)
+	servers, proxy, config := startRoutedServers(t, cluster, true)
+	watcher, err := kubernetes.NewForConfigOrDie(config).CoreV1().Pods("default").Watch(harness.NewContext(t), metav1.ListOptions{})
+	require.NoError(t, err)
+	pod := createPod(t, servers[0], newPod("default", "before", nil))
+	require.Equal(t, []change{newChange(watch.Added, pod)}, receiveChanges(t, watcher, 1))
+
+	index := min(sumMetric(t, servers[1], "kshard_apiserver_watchers", "pods"), 1)
+	cluster.PauseNode(t, gateways[index].ID)
+	defer cluster.ResumeNode(t, gateways[index].ID)
+	createPod(t, servers[1-index], newPod("default", "after", nil))
+	var violation error
+	select {
+	case <-watcher.ResultChan():
+	case <-time.After(maxStall):
+		violation = fmt.Errorf("the watch has neither an event nor an end after %v:\n%s", maxStall, proxy.ReadLog(t))
+	}
+	knownissue.ExpectFailure(t, violation, "neither an event nor an end")
 }
