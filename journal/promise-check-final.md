@@ -40,6 +40,18 @@ The checkers detected all planted violations: 24 in the etcd record, 7 in the Ku
 - The reproductions of N923, N1001, N1010, N1011 and N1050 pass. So does N1000's: 5,000 resumed watches get their next event within 1.1 s.
 - The fixes of N911 and N1020 were only read, although every range delete above used the latter.
 
+A lead remains untested: a rollback while the backup's last segment ends inside a range delete, where `checkLiveVersion` makes no check.
+
+## Other checks, by the developers
+
+| Check | Commit | Result |
+|---|---|---|
+| The 124 reproductions of the bugs that testers found in releases | 37bae307 | 123 exit 0. That of [E41](bugs/E41-split-leases-remove-endpoints.md) ends in its setup, because its split is now refused. It passes with the leases on one shard. |
+| `TestInterruptedCommands`, seeds 201 to 260 | 0c814102 | All pass. |
+| Simulation seeds 1000001 to 1020000 | 25960d19 | One [stall of a write](leads-of-the-coordinators.md#seeds), and no wrong answer |
+| Simulation seeds 2000001 to 2020000 | 1f705723 | One [stall of a watch](bugs/N831-resumed-watches-stall-during-splits.md#seed-2018034), and no wrong answer |
+| The unit tests ten times, on three CPUs beside 1.5 busy ones | 25960d19 | All pass. That omits `-race`, the packages that run on simulated time, and the modules `test` and `apiserver`. |
+
 ## Not checked
 
 Scale and latency figures; upgrades; TLS, certificates and encrypted backups; S3; imports, undos and recoveries; damaged or full disks; overload; `restore --time`; a promotion without the location;

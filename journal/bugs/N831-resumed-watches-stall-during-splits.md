@@ -19,3 +19,9 @@
   Neither was kept.
 - **Not tried:** ending an indexed replay once it is postponed, so that its watch joins the pass; one read for all parts of a shard.
 - **Test:** `TestKnownIssueLargeEventsOfManyPartsAreReadRepeatedly` (watch) shows the first cause, and is expected to fail.
+
+## Seed 2018034
+
+On 1f705723, a watch from revision 7866 stalls for 10 s, on a gateway with a round trip of 0.8 s and the simulation's buffer of 2 KiB. No answer is wrong.
+Meanwhile the gateway reads that part's history only for an older position, from revision 7191 to 7411, and reads several intervals repeatedly.
+That resembles the first two causes, without a split. The topics were not dumped, so it is not confirmed.
